@@ -88,6 +88,8 @@ type Agent struct {
 	// handoffs holds the result of Pause for each paused VM, for a repeated call.
 	handoffs map[model.VMID][]byte
 
+	preparedDevices preparedDevices
+
 	mutex    sync.Mutex
 	table    *placement.Table
 	gateways gatewayRecords
@@ -241,6 +243,7 @@ func (agent *Agent) shutDown() (err error) {
 		}
 	}
 	agent.eventMutex.Unlock()
+	agent.preparedDevices.close()
 	agent.stop()
 	for index := len(agent.closers) - 1; index >= 0; index-- {
 		err = errors.Join(err, agent.closers[index]())

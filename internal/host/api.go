@@ -39,6 +39,9 @@ type API interface {
 	Offer(ctx context.Context, id model.VMID) (offer []byte, err error)
 	// Prepare makes the destination buffer the VM's packets, and returns the destination for Pause.
 	Prepare(ctx context.Context, offer []byte) (model.Host, error)
+	// PrepareDevice configures the descriptor that Resume will bring, so that Resume waits for no lock of the kernel.
+	// It is optional, and has no effect on a port without a descriptor.
+	PrepareDevice(ctx context.Context, id model.VMID, port Port) error
 	// Pause disconnects the port of a stopped guest and starts forwarding. It returns the opaque
 	// handoff for Resume or Abort, and the epoch for Detach. It fails if the VM's epoch is not that of the last Offer.
 	Pause(ctx context.Context, id model.VMID, destination model.Host) (handoff []byte, epoch model.Epoch, err error)

@@ -114,6 +114,16 @@ func (client *Client) Prepare(ctx context.Context, offer []byte) (model.Host, er
 	return wire.DecodeHost(response.GetDestination()), convertError(err)
 }
 
+// PrepareDevice implements API.
+func (client *Client) PrepareDevice(ctx context.Context, id model.VMID, port Port) error {
+	tapPort, _ := port.(TAPPort)
+	if tapPort.File == nil {
+		return nil
+	}
+	_, err := client.newStub(tapPort.File).PrepareDevice(ctx, &ovgatev1.PrepareDeviceRequest{VmId: id.String()})
+	return convertError(err)
+}
+
 // Pause implements API.
 func (client *Client) Pause(ctx context.Context, id model.VMID, destination model.Host) ([]byte, model.Epoch, error) {
 	response, err := client.NewHostStub().Pause(ctx, &ovgatev1.PauseRequest{VmId: id.String(), Destination: wire.EncodeHost(destination)})

@@ -177,6 +177,18 @@ func (s service) Prepare(ctx context.Context, request *ovgatev1.PrepareRequest) 
 	return respond(&ovgatev1.PrepareResponse{Destination: wire.EncodeHost(destination)}, err)
 }
 
+func (s service) PrepareDevice(ctx context.Context, request *ovgatev1.PrepareDeviceRequest) (*ovgatev1.PrepareDeviceResponse, error) {
+	id, err := parseVMID(request.VmId)
+	if err != nil {
+		return nil, err
+	}
+	port, err := decodePort(ctx, &ovgatev1.VMIdentity{Id: id.String()}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return respond(&ovgatev1.PrepareDeviceResponse{}, s.agent.PrepareDevice(ctx, id, port))
+}
+
 func (s service) Pause(_ context.Context, request *ovgatev1.PauseRequest) (*ovgatev1.PauseResponse, error) {
 	id, err := parseVMID(request.VmId)
 	if err != nil {

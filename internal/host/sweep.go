@@ -13,6 +13,7 @@ import (
 func (agent *Agent) runSweeper(ctx context.Context) {
 	for wait.Sleep(ctx, conntrack.SweepInterval) {
 		agent.removeExpiredRecords(time.Now())
+		agent.releaseUnexpectedDevices()
 		agent.removeUnlistedGateways()
 		agent.followers.RemoveExpiredDepartures(time.Now())
 		agent.state.RemoveUnclaimed(time.Now())

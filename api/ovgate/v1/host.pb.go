@@ -501,6 +501,86 @@ func (x *PrepareResponse) GetDestination() *HostIdentity {
 	return nil
 }
 
+type PrepareDeviceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VmId          string                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareDeviceRequest) Reset() {
+	*x = PrepareDeviceRequest{}
+	mi := &file_ovgate_v1_host_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareDeviceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareDeviceRequest) ProtoMessage() {}
+
+func (x *PrepareDeviceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_host_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareDeviceRequest.ProtoReflect.Descriptor instead.
+func (*PrepareDeviceRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PrepareDeviceRequest) GetVmId() string {
+	if x != nil {
+		return x.VmId
+	}
+	return ""
+}
+
+type PrepareDeviceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareDeviceResponse) Reset() {
+	*x = PrepareDeviceResponse{}
+	mi := &file_ovgate_v1_host_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareDeviceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareDeviceResponse) ProtoMessage() {}
+
+func (x *PrepareDeviceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_host_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareDeviceResponse.ProtoReflect.Descriptor instead.
+func (*PrepareDeviceResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{10}
+}
+
 type PauseRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	VmId        string                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
@@ -513,7 +593,7 @@ type PauseRequest struct {
 
 func (x *PauseRequest) Reset() {
 	*x = PauseRequest{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[9]
+	mi := &file_ovgate_v1_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +605,7 @@ func (x *PauseRequest) String() string {
 func (*PauseRequest) ProtoMessage() {}
 
 func (x *PauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[9]
+	mi := &file_ovgate_v1_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +618,7 @@ func (x *PauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRequest.ProtoReflect.Descriptor instead.
 func (*PauseRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{9}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PauseRequest) GetVmId() string {
@@ -572,7 +652,7 @@ type PauseResponse struct {
 
 func (x *PauseResponse) Reset() {
 	*x = PauseResponse{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[10]
+	mi := &file_ovgate_v1_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +664,7 @@ func (x *PauseResponse) String() string {
 func (*PauseResponse) ProtoMessage() {}
 
 func (x *PauseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[10]
+	mi := &file_ovgate_v1_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +677,7 @@ func (x *PauseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseResponse.ProtoReflect.Descriptor instead.
 func (*PauseResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{10}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PauseResponse) GetHandoff() []byte {
@@ -624,7 +704,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[11]
+	mi := &file_ovgate_v1_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +716,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[11]
+	mi := &file_ovgate_v1_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +729,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{11}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResumeRequest) GetHandoff() []byte {
@@ -677,7 +757,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[12]
+	mi := &file_ovgate_v1_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +769,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[12]
+	mi := &file_ovgate_v1_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +782,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CancelRequest) GetVmId() string {
@@ -727,7 +807,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[13]
+	mi := &file_ovgate_v1_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +819,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[13]
+	mi := &file_ovgate_v1_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +832,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{15}
 }
 
 type DetachRequest struct {
@@ -766,7 +846,7 @@ type DetachRequest struct {
 
 func (x *DetachRequest) Reset() {
 	*x = DetachRequest{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[14]
+	mi := &file_ovgate_v1_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +858,7 @@ func (x *DetachRequest) String() string {
 func (*DetachRequest) ProtoMessage() {}
 
 func (x *DetachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[14]
+	mi := &file_ovgate_v1_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +871,7 @@ func (x *DetachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachRequest.ProtoReflect.Descriptor instead.
 func (*DetachRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{14}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DetachRequest) GetVmId() string {
@@ -816,7 +896,7 @@ type DetachResponse struct {
 
 func (x *DetachResponse) Reset() {
 	*x = DetachResponse{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[15]
+	mi := &file_ovgate_v1_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +908,7 @@ func (x *DetachResponse) String() string {
 func (*DetachResponse) ProtoMessage() {}
 
 func (x *DetachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[15]
+	mi := &file_ovgate_v1_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +921,7 @@ func (x *DetachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachResponse.ProtoReflect.Descriptor instead.
 func (*DetachResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{17}
 }
 
 type DeleteRequest struct {
@@ -855,7 +935,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[16]
+	mi := &file_ovgate_v1_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +947,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[16]
+	mi := &file_ovgate_v1_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +960,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteRequest) GetVmId() string {
@@ -905,7 +985,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[17]
+	mi := &file_ovgate_v1_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +997,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[17]
+	mi := &file_ovgate_v1_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1010,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{19}
 }
 
 type GetStatusRequest struct {
@@ -941,7 +1021,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[18]
+	mi := &file_ovgate_v1_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1033,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[18]
+	mi := &file_ovgate_v1_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1046,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{20}
 }
 
 type HostStatus struct {
@@ -983,7 +1063,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[19]
+	mi := &file_ovgate_v1_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1075,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[19]
+	mi := &file_ovgate_v1_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1088,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HostStatus) GetHost() *HostIdentity {
@@ -1063,7 +1143,7 @@ type HostVMStatus struct {
 
 func (x *HostVMStatus) Reset() {
 	*x = HostVMStatus{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[20]
+	mi := &file_ovgate_v1_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1155,7 @@ func (x *HostVMStatus) String() string {
 func (*HostVMStatus) ProtoMessage() {}
 
 func (x *HostVMStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[20]
+	mi := &file_ovgate_v1_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1168,7 @@ func (x *HostVMStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostVMStatus.ProtoReflect.Descriptor instead.
 func (*HostVMStatus) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HostVMStatus) GetVmId() string {
@@ -1155,7 +1235,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[21]
+	mi := &file_ovgate_v1_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1247,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[21]
+	mi := &file_ovgate_v1_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1260,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{23}
 }
 
 type WatchResponse struct {
@@ -1191,7 +1271,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[22]
+	mi := &file_ovgate_v1_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1283,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[22]
+	mi := &file_ovgate_v1_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1296,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{24}
 }
 
 // Transfer is the content of an offer or a handoff. Hypervisors treat it as opaque.
@@ -1251,7 +1331,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[23]
+	mi := &file_ovgate_v1_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1343,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[23]
+	mi := &file_ovgate_v1_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1356,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{23}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Transfer) GetVersion() uint32 {
@@ -1388,7 +1468,7 @@ type GatewayDocuments struct {
 
 func (x *GatewayDocuments) Reset() {
 	*x = GatewayDocuments{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[24]
+	mi := &file_ovgate_v1_host_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1480,7 @@ func (x *GatewayDocuments) String() string {
 func (*GatewayDocuments) ProtoMessage() {}
 
 func (x *GatewayDocuments) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[24]
+	mi := &file_ovgate_v1_host_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1493,7 @@ func (x *GatewayDocuments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayDocuments.ProtoReflect.Descriptor instead.
 func (*GatewayDocuments) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{24}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GatewayDocuments) GetRegistrations() []*Signed {
@@ -1442,7 +1522,7 @@ type HostStateRecord struct {
 
 func (x *HostStateRecord) Reset() {
 	*x = HostStateRecord{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[25]
+	mi := &file_ovgate_v1_host_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1534,7 @@ func (x *HostStateRecord) String() string {
 func (*HostStateRecord) ProtoMessage() {}
 
 func (x *HostStateRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[25]
+	mi := &file_ovgate_v1_host_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1547,7 @@ func (x *HostStateRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStateRecord.ProtoReflect.Descriptor instead.
 func (*HostStateRecord) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{25}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HostStateRecord) GetGateways() *GatewayDocuments {
@@ -1502,7 +1582,7 @@ type VMConnections struct {
 
 func (x *VMConnections) Reset() {
 	*x = VMConnections{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[26]
+	mi := &file_ovgate_v1_host_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1594,7 @@ func (x *VMConnections) String() string {
 func (*VMConnections) ProtoMessage() {}
 
 func (x *VMConnections) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[26]
+	mi := &file_ovgate_v1_host_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1607,7 @@ func (x *VMConnections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMConnections.ProtoReflect.Descriptor instead.
 func (*VMConnections) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{26}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VMConnections) GetVmId() []byte {
@@ -1604,7 +1684,10 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\x0ePrepareRequest\x12\x14\n" +
 	"\x05offer\x18\x01 \x01(\fR\x05offer\"L\n" +
 	"\x0fPrepareResponse\x129\n" +
-	"\vdestination\x18\x01 \x01(\v2\x17.ovgate.v1.HostIdentityR\vdestination\"\x85\x01\n" +
+	"\vdestination\x18\x01 \x01(\v2\x17.ovgate.v1.HostIdentityR\vdestination\"+\n" +
+	"\x14PrepareDeviceRequest\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\"\x17\n" +
+	"\x15PrepareDeviceResponse\"\x85\x01\n" +
 	"\fPauseRequest\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\x129\n" +
 	"\vdestination\x18\x02 \x01(\v2\x17.ovgate.v1.HostIdentityR\vdestination\x12%\n" +
@@ -1679,11 +1762,12 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\x0earrival_grants\x18\x0f \x03(\v2\x11.ovgate.v1.SignedR\rarrivalGrants\x12 \n" +
 	"\fhas_api_port\x18( \x01(\bR\n" +
 	"hasApiPort\x12\x16\n" +
-	"\x06fences\x18F \x01(\fR\x06fences2\xbf\x05\n" +
+	"\x06fences\x18F \x01(\fR\x06fences2\x93\x06\n" +
 	"\vHostService\x12=\n" +
 	"\x06Attach\x12\x18.ovgate.v1.AttachRequest\x1a\x19.ovgate.v1.AttachResponse\x12:\n" +
 	"\x05Offer\x12\x17.ovgate.v1.OfferRequest\x1a\x18.ovgate.v1.OfferResponse\x12@\n" +
-	"\aPrepare\x12\x19.ovgate.v1.PrepareRequest\x1a\x1a.ovgate.v1.PrepareResponse\x12:\n" +
+	"\aPrepare\x12\x19.ovgate.v1.PrepareRequest\x1a\x1a.ovgate.v1.PrepareResponse\x12R\n" +
+	"\rPrepareDevice\x12\x1f.ovgate.v1.PrepareDeviceRequest\x1a .ovgate.v1.PrepareDeviceResponse\x12:\n" +
 	"\x05Pause\x12\x17.ovgate.v1.PauseRequest\x1a\x18.ovgate.v1.PauseResponse\x12=\n" +
 	"\x06Resume\x12\x18.ovgate.v1.ResumeRequest\x1a\x19.ovgate.v1.AttachResponse\x12<\n" +
 	"\x05Abort\x12\x18.ovgate.v1.ResumeRequest\x1a\x19.ovgate.v1.AttachResponse\x12=\n" +
@@ -1705,37 +1789,39 @@ func file_ovgate_v1_host_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_host_proto_rawDescData
 }
 
-var file_ovgate_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_ovgate_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_ovgate_v1_host_proto_goTypes = []any{
-	(*VMIdentity)(nil),       // 0: ovgate.v1.VMIdentity
-	(*HostIdentity)(nil),     // 1: ovgate.v1.HostIdentity
-	(*TAPDevice)(nil),        // 2: ovgate.v1.TAPDevice
-	(*AttachRequest)(nil),    // 3: ovgate.v1.AttachRequest
-	(*AttachResponse)(nil),   // 4: ovgate.v1.AttachResponse
-	(*OfferRequest)(nil),     // 5: ovgate.v1.OfferRequest
-	(*OfferResponse)(nil),    // 6: ovgate.v1.OfferResponse
-	(*PrepareRequest)(nil),   // 7: ovgate.v1.PrepareRequest
-	(*PrepareResponse)(nil),  // 8: ovgate.v1.PrepareResponse
-	(*PauseRequest)(nil),     // 9: ovgate.v1.PauseRequest
-	(*PauseResponse)(nil),    // 10: ovgate.v1.PauseResponse
-	(*ResumeRequest)(nil),    // 11: ovgate.v1.ResumeRequest
-	(*CancelRequest)(nil),    // 12: ovgate.v1.CancelRequest
-	(*CancelResponse)(nil),   // 13: ovgate.v1.CancelResponse
-	(*DetachRequest)(nil),    // 14: ovgate.v1.DetachRequest
-	(*DetachResponse)(nil),   // 15: ovgate.v1.DetachResponse
-	(*DeleteRequest)(nil),    // 16: ovgate.v1.DeleteRequest
-	(*DeleteResponse)(nil),   // 17: ovgate.v1.DeleteResponse
-	(*GetStatusRequest)(nil), // 18: ovgate.v1.GetStatusRequest
-	(*HostStatus)(nil),       // 19: ovgate.v1.HostStatus
-	(*HostVMStatus)(nil),     // 20: ovgate.v1.HostVMStatus
-	(*WatchRequest)(nil),     // 21: ovgate.v1.WatchRequest
-	(*WatchResponse)(nil),    // 22: ovgate.v1.WatchResponse
-	(*Transfer)(nil),         // 23: ovgate.v1.Transfer
-	(*GatewayDocuments)(nil), // 24: ovgate.v1.GatewayDocuments
-	(*HostStateRecord)(nil),  // 25: ovgate.v1.HostStateRecord
-	(*VMConnections)(nil),    // 26: ovgate.v1.VMConnections
-	(State)(0),               // 27: ovgate.v1.State
-	(*Signed)(nil),           // 28: ovgate.v1.Signed
+	(*VMIdentity)(nil),            // 0: ovgate.v1.VMIdentity
+	(*HostIdentity)(nil),          // 1: ovgate.v1.HostIdentity
+	(*TAPDevice)(nil),             // 2: ovgate.v1.TAPDevice
+	(*AttachRequest)(nil),         // 3: ovgate.v1.AttachRequest
+	(*AttachResponse)(nil),        // 4: ovgate.v1.AttachResponse
+	(*OfferRequest)(nil),          // 5: ovgate.v1.OfferRequest
+	(*OfferResponse)(nil),         // 6: ovgate.v1.OfferResponse
+	(*PrepareRequest)(nil),        // 7: ovgate.v1.PrepareRequest
+	(*PrepareResponse)(nil),       // 8: ovgate.v1.PrepareResponse
+	(*PrepareDeviceRequest)(nil),  // 9: ovgate.v1.PrepareDeviceRequest
+	(*PrepareDeviceResponse)(nil), // 10: ovgate.v1.PrepareDeviceResponse
+	(*PauseRequest)(nil),          // 11: ovgate.v1.PauseRequest
+	(*PauseResponse)(nil),         // 12: ovgate.v1.PauseResponse
+	(*ResumeRequest)(nil),         // 13: ovgate.v1.ResumeRequest
+	(*CancelRequest)(nil),         // 14: ovgate.v1.CancelRequest
+	(*CancelResponse)(nil),        // 15: ovgate.v1.CancelResponse
+	(*DetachRequest)(nil),         // 16: ovgate.v1.DetachRequest
+	(*DetachResponse)(nil),        // 17: ovgate.v1.DetachResponse
+	(*DeleteRequest)(nil),         // 18: ovgate.v1.DeleteRequest
+	(*DeleteResponse)(nil),        // 19: ovgate.v1.DeleteResponse
+	(*GetStatusRequest)(nil),      // 20: ovgate.v1.GetStatusRequest
+	(*HostStatus)(nil),            // 21: ovgate.v1.HostStatus
+	(*HostVMStatus)(nil),          // 22: ovgate.v1.HostVMStatus
+	(*WatchRequest)(nil),          // 23: ovgate.v1.WatchRequest
+	(*WatchResponse)(nil),         // 24: ovgate.v1.WatchResponse
+	(*Transfer)(nil),              // 25: ovgate.v1.Transfer
+	(*GatewayDocuments)(nil),      // 26: ovgate.v1.GatewayDocuments
+	(*HostStateRecord)(nil),       // 27: ovgate.v1.HostStateRecord
+	(*VMConnections)(nil),         // 28: ovgate.v1.VMConnections
+	(State)(0),                    // 29: ovgate.v1.State
+	(*Signed)(nil),                // 30: ovgate.v1.Signed
 }
 var file_ovgate_v1_host_proto_depIdxs = []int32{
 	0,  // 0: ovgate.v1.AttachRequest.vm:type_name -> ovgate.v1.VMIdentity
@@ -1744,45 +1830,47 @@ var file_ovgate_v1_host_proto_depIdxs = []int32{
 	1,  // 3: ovgate.v1.PauseRequest.destination:type_name -> ovgate.v1.HostIdentity
 	2,  // 4: ovgate.v1.ResumeRequest.device:type_name -> ovgate.v1.TAPDevice
 	1,  // 5: ovgate.v1.HostStatus.host:type_name -> ovgate.v1.HostIdentity
-	20, // 6: ovgate.v1.HostStatus.vms:type_name -> ovgate.v1.HostVMStatus
-	27, // 7: ovgate.v1.HostVMStatus.state:type_name -> ovgate.v1.State
+	22, // 6: ovgate.v1.HostStatus.vms:type_name -> ovgate.v1.HostVMStatus
+	29, // 7: ovgate.v1.HostVMStatus.state:type_name -> ovgate.v1.State
 	1,  // 8: ovgate.v1.HostVMStatus.host:type_name -> ovgate.v1.HostIdentity
 	0,  // 9: ovgate.v1.Transfer.vm:type_name -> ovgate.v1.VMIdentity
 	1,  // 10: ovgate.v1.Transfer.source:type_name -> ovgate.v1.HostIdentity
 	1,  // 11: ovgate.v1.Transfer.destination:type_name -> ovgate.v1.HostIdentity
-	24, // 12: ovgate.v1.Transfer.gateways:type_name -> ovgate.v1.GatewayDocuments
-	28, // 13: ovgate.v1.Transfer.source_registration:type_name -> ovgate.v1.Signed
-	28, // 14: ovgate.v1.Transfer.grants:type_name -> ovgate.v1.Signed
-	28, // 15: ovgate.v1.GatewayDocuments.registrations:type_name -> ovgate.v1.Signed
-	28, // 16: ovgate.v1.GatewayDocuments.verdicts:type_name -> ovgate.v1.Signed
-	24, // 17: ovgate.v1.HostStateRecord.gateways:type_name -> ovgate.v1.GatewayDocuments
-	26, // 18: ovgate.v1.HostStateRecord.vms:type_name -> ovgate.v1.VMConnections
-	28, // 19: ovgate.v1.VMConnections.placement:type_name -> ovgate.v1.Signed
-	28, // 20: ovgate.v1.VMConnections.arrival_grants:type_name -> ovgate.v1.Signed
+	26, // 12: ovgate.v1.Transfer.gateways:type_name -> ovgate.v1.GatewayDocuments
+	30, // 13: ovgate.v1.Transfer.source_registration:type_name -> ovgate.v1.Signed
+	30, // 14: ovgate.v1.Transfer.grants:type_name -> ovgate.v1.Signed
+	30, // 15: ovgate.v1.GatewayDocuments.registrations:type_name -> ovgate.v1.Signed
+	30, // 16: ovgate.v1.GatewayDocuments.verdicts:type_name -> ovgate.v1.Signed
+	26, // 17: ovgate.v1.HostStateRecord.gateways:type_name -> ovgate.v1.GatewayDocuments
+	28, // 18: ovgate.v1.HostStateRecord.vms:type_name -> ovgate.v1.VMConnections
+	30, // 19: ovgate.v1.VMConnections.placement:type_name -> ovgate.v1.Signed
+	30, // 20: ovgate.v1.VMConnections.arrival_grants:type_name -> ovgate.v1.Signed
 	3,  // 21: ovgate.v1.HostService.Attach:input_type -> ovgate.v1.AttachRequest
 	5,  // 22: ovgate.v1.HostService.Offer:input_type -> ovgate.v1.OfferRequest
 	7,  // 23: ovgate.v1.HostService.Prepare:input_type -> ovgate.v1.PrepareRequest
-	9,  // 24: ovgate.v1.HostService.Pause:input_type -> ovgate.v1.PauseRequest
-	11, // 25: ovgate.v1.HostService.Resume:input_type -> ovgate.v1.ResumeRequest
-	11, // 26: ovgate.v1.HostService.Abort:input_type -> ovgate.v1.ResumeRequest
-	12, // 27: ovgate.v1.HostService.Cancel:input_type -> ovgate.v1.CancelRequest
-	14, // 28: ovgate.v1.HostService.Detach:input_type -> ovgate.v1.DetachRequest
-	16, // 29: ovgate.v1.HostService.Delete:input_type -> ovgate.v1.DeleteRequest
-	18, // 30: ovgate.v1.HostService.GetStatus:input_type -> ovgate.v1.GetStatusRequest
-	21, // 31: ovgate.v1.HostService.Watch:input_type -> ovgate.v1.WatchRequest
-	4,  // 32: ovgate.v1.HostService.Attach:output_type -> ovgate.v1.AttachResponse
-	6,  // 33: ovgate.v1.HostService.Offer:output_type -> ovgate.v1.OfferResponse
-	8,  // 34: ovgate.v1.HostService.Prepare:output_type -> ovgate.v1.PrepareResponse
-	10, // 35: ovgate.v1.HostService.Pause:output_type -> ovgate.v1.PauseResponse
-	4,  // 36: ovgate.v1.HostService.Resume:output_type -> ovgate.v1.AttachResponse
-	4,  // 37: ovgate.v1.HostService.Abort:output_type -> ovgate.v1.AttachResponse
-	13, // 38: ovgate.v1.HostService.Cancel:output_type -> ovgate.v1.CancelResponse
-	15, // 39: ovgate.v1.HostService.Detach:output_type -> ovgate.v1.DetachResponse
-	17, // 40: ovgate.v1.HostService.Delete:output_type -> ovgate.v1.DeleteResponse
-	19, // 41: ovgate.v1.HostService.GetStatus:output_type -> ovgate.v1.HostStatus
-	22, // 42: ovgate.v1.HostService.Watch:output_type -> ovgate.v1.WatchResponse
-	32, // [32:43] is the sub-list for method output_type
-	21, // [21:32] is the sub-list for method input_type
+	9,  // 24: ovgate.v1.HostService.PrepareDevice:input_type -> ovgate.v1.PrepareDeviceRequest
+	11, // 25: ovgate.v1.HostService.Pause:input_type -> ovgate.v1.PauseRequest
+	13, // 26: ovgate.v1.HostService.Resume:input_type -> ovgate.v1.ResumeRequest
+	13, // 27: ovgate.v1.HostService.Abort:input_type -> ovgate.v1.ResumeRequest
+	14, // 28: ovgate.v1.HostService.Cancel:input_type -> ovgate.v1.CancelRequest
+	16, // 29: ovgate.v1.HostService.Detach:input_type -> ovgate.v1.DetachRequest
+	18, // 30: ovgate.v1.HostService.Delete:input_type -> ovgate.v1.DeleteRequest
+	20, // 31: ovgate.v1.HostService.GetStatus:input_type -> ovgate.v1.GetStatusRequest
+	23, // 32: ovgate.v1.HostService.Watch:input_type -> ovgate.v1.WatchRequest
+	4,  // 33: ovgate.v1.HostService.Attach:output_type -> ovgate.v1.AttachResponse
+	6,  // 34: ovgate.v1.HostService.Offer:output_type -> ovgate.v1.OfferResponse
+	8,  // 35: ovgate.v1.HostService.Prepare:output_type -> ovgate.v1.PrepareResponse
+	10, // 36: ovgate.v1.HostService.PrepareDevice:output_type -> ovgate.v1.PrepareDeviceResponse
+	12, // 37: ovgate.v1.HostService.Pause:output_type -> ovgate.v1.PauseResponse
+	4,  // 38: ovgate.v1.HostService.Resume:output_type -> ovgate.v1.AttachResponse
+	4,  // 39: ovgate.v1.HostService.Abort:output_type -> ovgate.v1.AttachResponse
+	15, // 40: ovgate.v1.HostService.Cancel:output_type -> ovgate.v1.CancelResponse
+	17, // 41: ovgate.v1.HostService.Detach:output_type -> ovgate.v1.DetachResponse
+	19, // 42: ovgate.v1.HostService.Delete:output_type -> ovgate.v1.DeleteResponse
+	21, // 43: ovgate.v1.HostService.GetStatus:output_type -> ovgate.v1.HostStatus
+	24, // 44: ovgate.v1.HostService.Watch:output_type -> ovgate.v1.WatchResponse
+	33, // [33:45] is the sub-list for method output_type
+	21, // [21:33] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name
@@ -1800,7 +1888,7 @@ func file_ovgate_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_host_proto_rawDesc), len(file_ovgate_v1_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

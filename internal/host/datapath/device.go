@@ -13,12 +13,12 @@ func (plane *Plane) FindPortUser(port Port) *Attachment {
 	if !isTAP {
 		return nil
 	}
-	identity := tap.Identify(tap.Config(described))
+	matchesPort := tap.NewMatcher(tap.Config(described))
 	for _, attached := range plane.ListAttachments() {
 		attached.deliveryMutex.Lock()
 		device, isConnected := attached.device.(tapDevice)
 		attached.deliveryMutex.Unlock()
-		if isConnected && device.HasIdentity(identity) {
+		if isConnected && matchesPort(device.Device) {
 			return attached
 		}
 	}

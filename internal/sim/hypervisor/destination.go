@@ -108,6 +108,7 @@ func (in *incomingMigration) Commit(request CommitRequest, response *CommitRespo
 	m := h.addMachine(in.spec, in.endMigration(), true)
 	defer m.operation.Unlock()
 
+	_ = h.config.Agent.PrepareDevice(h.ctx, m.spec.ID, m.instance.getPort()) // Resume repeats what fails here.
 	waitUntil(h.ctx, request.Result.ResumeTime)
 	if err := h.ctx.Err(); err != nil {
 		return err

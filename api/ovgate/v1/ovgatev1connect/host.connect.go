@@ -39,6 +39,9 @@ const (
 	HostServiceOfferProcedure = "/ovgate.v1.HostService/Offer"
 	// HostServicePrepareProcedure is the fully-qualified name of the HostService's Prepare RPC.
 	HostServicePrepareProcedure = "/ovgate.v1.HostService/Prepare"
+	// HostServicePrepareDeviceProcedure is the fully-qualified name of the HostService's PrepareDevice
+	// RPC.
+	HostServicePrepareDeviceProcedure = "/ovgate.v1.HostService/PrepareDevice"
 	// HostServicePauseProcedure is the fully-qualified name of the HostService's Pause RPC.
 	HostServicePauseProcedure = "/ovgate.v1.HostService/Pause"
 	// HostServiceResumeProcedure is the fully-qualified name of the HostService's Resume RPC.
@@ -65,6 +68,8 @@ type HostServiceClient interface {
 	Offer(context.Context, *v1.OfferRequest) (*v1.OfferResponse, error)
 	// Prepare makes the destination buffer the packets that the source will forward.
 	Prepare(context.Context, *v1.PrepareRequest) (*v1.PrepareResponse, error)
+	// Optional, between Prepare and Resume. The connection carries the descriptor that Resume will bring.
+	PrepareDevice(context.Context, *v1.PrepareDeviceRequest) (*v1.PrepareDeviceResponse, error)
 	// Pause states that the guest has stopped, and hands the VM to the destination.
 	Pause(context.Context, *v1.PauseRequest) (*v1.PauseResponse, error)
 	// Resume states that the guest runs on the destination.
@@ -110,6 +115,12 @@ func NewHostServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+HostServicePrepareProcedure,
 			connect.WithSchema(hostServiceMethods.ByName("Prepare")),
+			connect.WithClientOptions(opts...),
+		),
+		prepareDevice: connect.NewClient[v1.PrepareDeviceRequest, v1.PrepareDeviceResponse](
+			httpClient,
+			baseURL+HostServicePrepareDeviceProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("PrepareDevice")),
 			connect.WithClientOptions(opts...),
 		),
 		pause: connect.NewClient[v1.PauseRequest, v1.PauseResponse](
@@ -165,17 +176,18 @@ func NewHostServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // hostServiceClient implements HostServiceClient.
 type hostServiceClient struct {
-	attach    *connect.Client[v1.AttachRequest, v1.AttachResponse]
-	offer     *connect.Client[v1.OfferRequest, v1.OfferResponse]
-	prepare   *connect.Client[v1.PrepareRequest, v1.PrepareResponse]
-	pause     *connect.Client[v1.PauseRequest, v1.PauseResponse]
-	resume    *connect.Client[v1.ResumeRequest, v1.AttachResponse]
-	abort     *connect.Client[v1.ResumeRequest, v1.AttachResponse]
-	cancel    *connect.Client[v1.CancelRequest, v1.CancelResponse]
-	detach    *connect.Client[v1.DetachRequest, v1.DetachResponse]
-	delete    *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
-	getStatus *connect.Client[v1.GetStatusRequest, v1.HostStatus]
-	watch     *connect.Client[v1.WatchRequest, v1.WatchResponse]
+	attach        *connect.Client[v1.AttachRequest, v1.AttachResponse]
+	offer         *connect.Client[v1.OfferRequest, v1.OfferResponse]
+	prepare       *connect.Client[v1.PrepareRequest, v1.PrepareResponse]
+	prepareDevice *connect.Client[v1.PrepareDeviceRequest, v1.PrepareDeviceResponse]
+	pause         *connect.Client[v1.PauseRequest, v1.PauseResponse]
+	resume        *connect.Client[v1.ResumeRequest, v1.AttachResponse]
+	abort         *connect.Client[v1.ResumeRequest, v1.AttachResponse]
+	cancel        *connect.Client[v1.CancelRequest, v1.CancelResponse]
+	detach        *connect.Client[v1.DetachRequest, v1.DetachResponse]
+	delete        *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
+	getStatus     *connect.Client[v1.GetStatusRequest, v1.HostStatus]
+	watch         *connect.Client[v1.WatchRequest, v1.WatchResponse]
 }
 
 // Attach calls ovgate.v1.HostService.Attach.
@@ -199,6 +211,15 @@ func (c *hostServiceClient) Offer(ctx context.Context, req *v1.OfferRequest) (*v
 // Prepare calls ovgate.v1.HostService.Prepare.
 func (c *hostServiceClient) Prepare(ctx context.Context, req *v1.PrepareRequest) (*v1.PrepareResponse, error) {
 	response, err := c.prepare.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PrepareDevice calls ovgate.v1.HostService.PrepareDevice.
+func (c *hostServiceClient) PrepareDevice(ctx context.Context, req *v1.PrepareDeviceRequest) (*v1.PrepareDeviceResponse, error) {
+	response, err := c.prepareDevice.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -281,6 +302,8 @@ type HostServiceHandler interface {
 	Offer(context.Context, *v1.OfferRequest) (*v1.OfferResponse, error)
 	// Prepare makes the destination buffer the packets that the source will forward.
 	Prepare(context.Context, *v1.PrepareRequest) (*v1.PrepareResponse, error)
+	// Optional, between Prepare and Resume. The connection carries the descriptor that Resume will bring.
+	PrepareDevice(context.Context, *v1.PrepareDeviceRequest) (*v1.PrepareDeviceResponse, error)
 	// Pause states that the guest has stopped, and hands the VM to the destination.
 	Pause(context.Context, *v1.PauseRequest) (*v1.PauseResponse, error)
 	// Resume states that the guest runs on the destination.
@@ -322,6 +345,12 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 		HostServicePrepareProcedure,
 		svc.Prepare,
 		connect.WithSchema(hostServiceMethods.ByName("Prepare")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostServicePrepareDeviceHandler := connect.NewUnaryHandlerSimple(
+		HostServicePrepareDeviceProcedure,
+		svc.PrepareDevice,
+		connect.WithSchema(hostServiceMethods.ByName("PrepareDevice")),
 		connect.WithHandlerOptions(opts...),
 	)
 	hostServicePauseHandler := connect.NewUnaryHandlerSimple(
@@ -380,6 +409,8 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 			hostServiceOfferHandler.ServeHTTP(w, r)
 		case HostServicePrepareProcedure:
 			hostServicePrepareHandler.ServeHTTP(w, r)
+		case HostServicePrepareDeviceProcedure:
+			hostServicePrepareDeviceHandler.ServeHTTP(w, r)
 		case HostServicePauseProcedure:
 			hostServicePauseHandler.ServeHTTP(w, r)
 		case HostServiceResumeProcedure:
@@ -415,6 +446,10 @@ func (UnimplementedHostServiceHandler) Offer(context.Context, *v1.OfferRequest) 
 
 func (UnimplementedHostServiceHandler) Prepare(context.Context, *v1.PrepareRequest) (*v1.PrepareResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.HostService.Prepare is not implemented"))
+}
+
+func (UnimplementedHostServiceHandler) PrepareDevice(context.Context, *v1.PrepareDeviceRequest) (*v1.PrepareDeviceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.HostService.PrepareDevice is not implemented"))
 }
 
 func (UnimplementedHostServiceHandler) Pause(context.Context, *v1.PauseRequest) (*v1.PauseResponse, error) {

@@ -28,6 +28,8 @@ const deviceFlags = unix.IFF_TAP | unix.IFF_NO_PI | unix.IFF_VNET_HDR
 type Config struct {
 	// File is an attached TAP descriptor, which Open duplicates and makes non-blocking.
 	File *os.File
+	// Setup, unless it is nil, is the result of Configure for File. Open then waits for no lock of the kernel.
+	Setup *Setup
 	// Name selects a persistent device in the agent's network namespace, if File is nil.
 	Name string
 	// MAC is the guest's address until its frames show another. If it is nil, the device's own address is used.
@@ -56,6 +58,38 @@ type Device struct {
 	writer     writer
 }
 
+// Setup describes a configured descriptor. Every ioctl of a TAP device takes the kernel's RTNL lock, which the
+// deletion of any network device holds for tens of milliseconds, so a resume must need none (journal/device-setup.md).
+type Setup struct {
+	identity     Identity
+	mac          [6]byte
+	isMultiQueue bool
+}
+
+// Configure does the part of Open that can block.
+func Configure(file *os.File) (*Setup, error) {
+	config := Config{File: file}
+	descriptor, err := openDescriptor(config)
+	if err != nil {
+		return nil, fmt.Errorf("open TAP device: %w", err)
+	}
+	defer unix.Close(descriptor)
+	setup, err := configureDescriptor(descriptor, Identify(config))
+	if err != nil {
+		return nil, fmt.Errorf("configure TAP device: %w", err)
+	}
+	return setup, nil
+}
+
+// Duplicate returns another descriptor for the open file of file.
+func Duplicate(file *os.File) (*os.File, error) {
+	descriptor, err := openDescriptor(Config{File: file})
+	if err != nil {
+		return nil, fmt.Errorf("duplicate the descriptor of a TAP device: %w", err)
+	}
+	return os.NewFile(uintptr(descriptor), "tap"), nil
+}
+
 // Open opens the device and enables its offloads.
 func Open(config Config) (*Device, error) {
 	if config.MAC != nil && len(config.MAC) != len(RouterMAC) {
@@ -66,15 +100,15 @@ func Open(config Config) (*Device, error) {
 		return nil, fmt.Errorf("open TAP device %q: %w", config.Name, err)
 	}
 	device := &Device{router: config.Router, isRedirected: config.IsRedirected, reachesGuest: config.ReachesGuest}
-	device.identity = Identify(config)
-	guestMAC, err := configureDescriptor(descriptor)
-	if err == nil && device.identity.namespace == 0 {
-		err = errors.New("the agent cannot tell whether another VM has the device, expected CAP_NET_ADMIN for its network namespace")
+	setup := config.Setup
+	if setup == nil || probeDevice(descriptor) == unix.EBADFD {
+		if setup, err = configureDescriptor(descriptor, Identify(config)); err != nil {
+			unix.Close(descriptor)
+			return nil, fmt.Errorf("configure TAP device %q: %w", config.Name, err)
+		}
 	}
-	if err != nil {
-		unix.Close(descriptor)
-		return nil, fmt.Errorf("configure TAP device %q: %w", config.Name, err)
-	}
+	device.identity = setup.identity
+	guestMAC := setup.mac
 	copy(guestMAC[:], config.MAC)
 	device.neighbor.setMAC(guestMAC)
 	device.file = os.NewFile(uintptr(descriptor), "tap")
@@ -136,34 +170,38 @@ func attachDescriptor(namePattern string) (descriptor int, name string, err erro
 	return descriptor, request.Name(), nil
 }
 
-// configureDescriptor checks the device's flags, sets its offloads and returns its MAC address.
-func configureDescriptor(descriptor int) (mac [6]byte, err error) {
+// configureDescriptor checks the device's flags and sets its offloads.
+func configureDescriptor(descriptor int, identity Identity) (*Setup, error) {
 	var request unix.Ifreq
 	if err := unix.IoctlIfreq(descriptor, unix.TUNGETIFF, &request); err != nil {
-		return mac, fmt.Errorf("TUNGETIFF: %w", err)
+		return nil, fmt.Errorf("TUNGETIFF: %w", err)
 	}
 	if request.Uint16()&deviceFlags != deviceFlags {
-		return mac, fmt.Errorf("flags are %#x, expected IFF_TAP, IFF_NO_PI and IFF_VNET_HDR", request.Uint16())
+		return nil, fmt.Errorf("flags are %#x, expected IFF_TAP, IFF_NO_PI and IFF_VNET_HDR", request.Uint16())
 	}
-	if hasPacketInformation(descriptor) {
-		return mac, errors.New("the device has no IFF_NO_PI, expected IFF_TAP, IFF_NO_PI and IFF_VNET_HDR")
+	if probeDevice(descriptor) == unix.EFAULT {
+		return nil, errors.New("the device has no IFF_NO_PI, expected IFF_TAP, IFF_NO_PI and IFF_VNET_HDR")
 	}
+	if identity.namespace == 0 {
+		return nil, errors.New("the agent cannot tell whether another VM has the device, expected CAP_NET_ADMIN for its network namespace")
+	}
+	setup := &Setup{identity: identity, isMultiQueue: request.Uint16()&unix.IFF_MULTI_QUEUE != 0}
 	if err := unix.IoctlIfreq(descriptor, unix.SIOCGIFHWADDR, &request); err != nil {
-		return mac, fmt.Errorf("SIOCGIFHWADDR: %w", err)
+		return nil, fmt.Errorf("SIOCGIFHWADDR: %w", err)
 	}
 	// Ifreq has no accessor for ifr_hwaddr, whose address follows the name and the address family.
-	mac = *(*[6]byte)(unsafe.Add(unsafe.Pointer(&request), unix.IFNAMSIZ+2))
-	return mac, errors.Join(
+	setup.mac = *(*[6]byte)(unsafe.Add(unsafe.Pointer(&request), unix.IFNAMSIZ+2))
+	return setup, errors.Join(
 		unix.IoctlSetPointerInt(descriptor, unix.TUNSETVNETHDRSZ, virtioHeaderSize),
 		unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4),
 		unix.SetNonblock(descriptor, true),
 	)
 }
 
-// hasPacketInformation reports whether a device with IFF_VNET_HDR lacks IFF_NO_PI. TUNGETIFF cannot tell, because IFF_NOFILTER has
-// the same bit. This write of a null pointer sends nothing: the kernel either tries to read struct tun_pi, or finds the virtio header too short.
-func hasPacketInformation(descriptor int) bool {
+// probeDevice returns EBADFD for a deleted device, and EFAULT if one with IFF_VNET_HDR lacks IFF_NO_PI. TUNGETIFF cannot tell that, because
+// IFF_NOFILTER has the same bit. This write of a null pointer sends nothing: the kernel either tries to read struct tun_pi, or finds the virtio header too short.
+func probeDevice(descriptor int) unix.Errno {
 	const packetInformationSize = 4
 	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(descriptor), 0, packetInformationSize)
-	return errno == unix.EFAULT
+	return errno
 }

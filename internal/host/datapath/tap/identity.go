@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net"
 	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,6 +33,40 @@ func (device *Device) HasIdentity(identity Identity) bool {
 	// A device that was opened by name is in the agent's namespace, which an unprivileged agent cannot open in this way.
 	current.namespace = cmp.Or(current.namespace, device.identity.namespace)
 	return identity.namespace != 0 && current == identity
+}
+
+// NewMatcher returns a function that reports whether an open device is the one that config selects.
+func NewMatcher(config Config) func(*Device) bool {
+	getIdentity := sync.OnceValue(func() Identity { return Identify(config) })
+	return func(device *Device) bool {
+		// A device with one queue has one open file, whatever its name and namespace are now.
+		if config.Setup != nil && !config.Setup.isMultiQueue {
+			if isSame, err := IsSameOpenFile(config.File, device.file); err == nil {
+				return isSame
+			}
+		}
+		return device.HasIdentity(getIdentity())
+	}
+}
+
+// IsSameOpenFile reports whether two descriptors are duplicates. It fails where kcmp is missing or forbidden.
+func IsSameOpenFile(first, second *os.File) (isSame bool, err error) {
+	const kcmpFile = 0
+	firstRaw, firstErr := first.SyscallConn()
+	secondRaw, secondErr := second.SyscallConn()
+	if err := cmp.Or(firstErr, secondErr); err != nil {
+		return false, err
+	}
+	firstErr = firstRaw.Control(func(firstDescriptor uintptr) {
+		secondErr = secondRaw.Control(func(secondDescriptor uintptr) {
+			pid := uintptr(unix.Getpid())
+			order, _, errno := unix.Syscall6(unix.SYS_KCMP, pid, pid, kcmpFile, firstDescriptor, secondDescriptor, 0)
+			if isSame = order == 0; errno != 0 {
+				err = errno
+			}
+		})
+	})
+	return isSame, cmp.Or(firstErr, secondErr, err)
 }
 
 // Exists reports whether the device has not been deleted.

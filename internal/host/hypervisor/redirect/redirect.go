@@ -85,7 +85,9 @@ func FindDevice(name string) (int, error) {
 // Link is the agent's TAP device, connected to a hypervisor's. Only WaitForDeletion and Close may run concurrently with other methods.
 type Link struct {
 	// File is the agent's device. The guest's frames wait in its queue until they are read.
-	File          *os.File
+	File *os.File
+	// Setup lets the agent open File without blocking.
+	Setup         *tap.Setup
 	ownIndex      int
 	notifications *os.File
 	ingressRanges Ranges
@@ -105,7 +107,10 @@ func Open(interfaces []Interface, ingressRanges Ranges, qdisc Qdisc) (*Link, err
 		return nil, errors.Join(err, notifications.Close())
 	}
 	link := &Link{File: file, notifications: notifications, ingressRanges: ingressRanges, qdisc: qdisc}
-	if err = link.enableOwnDevice(name); err == nil {
+	if link.Setup, err = tap.Configure(file); err == nil {
+		err = link.enableOwnDevice(name)
+	}
+	if err == nil {
 		err = link.Connect(interfaces)
 	}
 	if err != nil {
