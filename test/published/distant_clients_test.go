@@ -74,21 +74,20 @@ func checkLargeWindowsThroughAPause(t *testing.T, clientCount int, flags ...stri
 	clients := dialFromAfar(t, c, endpoints[0], clientCount)
 	data := make([]byte, 6<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	// The first client gets its window before the others take their parts of the budget.
+	writePattern{messageSize: len(data)}.checkEcho(t, clients[0], data[:2<<20])
 	var senders sync.WaitGroup
-	for _, conn := range clients {
+	for _, conn := range clients[1:] {
 		senders.Go(func() { writePattern{messageSize: len(data)}.checkEcho(t, conn, data[:2<<20]) })
 	}
 	senders.Wait()
-	largestWindow := 0
-	for _, conn := range clients {
-		largestWindow = max(largestWindow, getSendWindow(t, conn))
-	}
-	if t.Logf("the largest window is %d bytes", largestWindow); largestWindow < 256<<10 {
+	window := getSendWindow(t, clients[0])
+	if t.Logf("the first client's window is %d bytes", window); window < 256<<10 {
 		t.Error("expected at least 256 KiB")
 	}
 	time.Sleep(3 * time.Second)
 	for index, conn := range clients {
-		messageSize := []int{20, 330, 1000, 64 << 10}[index%4]
+		messageSize := []int{330, 20, 1000, 64 << 10}[index%4]
 		senders.Go(func() {
 			time.Sleep(500 * time.Millisecond)
 			writePattern{messageSize: messageSize, interval: 200 * time.Microsecond}.checkEcho(t, conn, data[:min(len(data), 4000*messageSize)])

@@ -1,0 +1,26 @@
+package session
+
+import "testing"
+
+func TestReceiveWindowsLeaveMemoryForOtherSessions(t *testing.T) {
+	const budget = 64 << 20
+	limits := newLimits(budget)
+	var sessions []*streams
+	for _, tenant := range []string{"first", "second", "third", "fourth"} {
+		account := limits.GetAccount(tenant)
+		for range 100 {
+			s := &streams{account: account}
+			s.ReserveWindowMemory(1 << 20)
+			sessions = append(sessions, s)
+		}
+		if size := account.reserved.Load(); size == 0 || size > budget/4 || account.getAvailable() < budget/8 {
+			t.Errorf("tenant %s has reserved %d bytes and has %d available, expected at most %d and at least %d", tenant, size, account.getAvailable(), budget/4, budget/8)
+		}
+	}
+	for _, s := range sessions {
+		s.releaseMemory()
+	}
+	if limits.reserved.Load() != 0 || limits.windowReserved.Load() != 0 {
+		t.Errorf("%d bytes stay reserved, %d of them for windows, expected 0", limits.reserved.Load(), limits.windowReserved.Load())
+	}
+}
