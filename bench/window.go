@@ -69,6 +69,11 @@ func measureWorkers(ctx context.Context, layout testbed.Layout, duration time.Du
 
 // measureLoad starts one worker for each spec, measures them together, and stops them.
 func (r *runner) measureLoad(ctx context.Context, d *testbed.Deployment, duration time.Duration, specs ...load.Spec) (window, error) {
+	return r.measureWarmLoad(ctx, d, warmUpTime, duration, specs...)
+}
+
+// measureWarmLoad is measureLoad with warmUp in place of warmUpTime.
+func (r *runner) measureWarmLoad(ctx context.Context, d *testbed.Deployment, warmUp, duration time.Duration, specs ...load.Spec) (window, error) {
 	var workers []testbed.Worker
 	for _, spec := range specs {
 		worker, err := d.StartWorker(spec)
@@ -78,7 +83,7 @@ func (r *runner) measureLoad(ctx context.Context, d *testbed.Deployment, duratio
 		defer worker.Stop()
 		workers = append(workers, worker)
 	}
-	if err := errors.Join(r.holdLoad(ctx, d, workers...), waitFor(ctx, warmUpTime)); err != nil {
+	if err := errors.Join(r.holdLoad(ctx, d, workers...), waitFor(ctx, warmUp)); err != nil {
 		return window{}, err
 	}
 	w, err := measureWorkers(ctx, d.Layout, duration, workers...)

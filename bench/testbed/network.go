@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"os/exec"
 	"runtime"
 
 	"github.com/vishvananda/netns"
+
+	"github.com/ovgate/ovgate/internal/sim/delaylink"
 )
 
 // tcpSettings apply to every namespace. Reno is always available, and has no pacing timers.
@@ -94,6 +97,20 @@ func (d *Deployment) createMachine(name string, address netip.Addr, cpus CPUSet)
 		return nil, err
 	}
 	return m, m.runScript(fmt.Sprintf("ip address add %s/16 dev eth0; ip link set eth0 up; %s", address, steerReception("eth0", cpus)))
+}
+
+// delayClientLink moves the client's machine to a second bridge, which reaches the first after half of ClientRoundTrip.
+func (d *Deployment) delayClientLink() error {
+	if d.ClientRoundTrip == 0 {
+		return nil
+	}
+	near, nearErr := runInNamespace(d.fabric, func() (*os.File, error) { return delaylink.CreateDevice("wan-near") })
+	far, farErr := runInNamespace(d.fabric, func() (*os.File, error) { return delaylink.CreateDevice("wan-far") })
+	d.addCleanup(delaylink.Join(near, far, d.ClientRoundTrip))
+	return errors.Join(nearErr, farErr, d.fabric.runScript(`ip link add access up type bridge
+		ip link set wan-near txqueuelen 20000 master switch up
+		ip link set wan-far txqueuelen 20000 master access up
+		ip link set `+d.Client.name+` master access`))
 }
 
 // moderateGatewayInterrupts makes the gateway's device collect packets for InterruptInterval, like a
