@@ -198,7 +198,9 @@ func (flow *Flow) GetMinTimeout() time.Duration {
 }
 
 // BeginCatchUp follows the end of the VM's pause.
-func (vm *VM) BeginCatchUp() { vm.catchUpEnd = vm.path.scheduler.getTime() + catchUpPeriod }
+func (vm *VM) BeginCatchUp() {
+	vm.catchUpEnd, vm.preloadCount = vm.path.scheduler.getTime()+catchUpPeriod, 0
+}
 
 func (flow *Flow) getPacingInterval() time.Duration {
 	interval := flow.vm.path.getPacingInterval()

@@ -119,12 +119,16 @@ func (flow *Flow) transmitWithin(dataCost, updateCost int) {
 	status := flow.conn.Transmit(tcp.Allowance{
 		DataSize:        convertToSize(dataCost, int(flow.sendSegmentSize)),
 		WindowIncrement: convertToSize(updateCost, int(flow.receiveSegmentSize)),
+		IsPreloadFull:   flow.vm.isPreloadFull(),
 	})
 	if path.window.sentPosition != start {
 		if status.HasSentNewData && !status.HasBacklog && int(path.window.sentPosition-start) < status.SendSegmentSize {
 			flow.smallMessageAt = now
 		}
 		path.window.sentPosition += TransmissionCost
+		if status.IsPreloading {
+			flow.vm.preloadCount++
+		}
 		if dataCost > 0 {
 			flow.lastTurnAt = now
 		}

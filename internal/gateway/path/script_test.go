@@ -95,11 +95,15 @@ type testConn struct {
 	unsentSize, pipeSize, credit int
 	sentAt                       time.Duration
 	isAckDue, isRepeatDue        bool
+	isPaused                     bool
 }
 
 func (conn *testConn) HasUrgentOutput() bool { return conn.isAckDue }
 
 func (conn *testConn) Transmit(allowance tcp.Allowance) tcp.Status {
+	if conn.isPaused && allowance.IsPreloadFull {
+		return tcp.Status{IsPreloading: true}
+	}
 	size, increment := min(conn.unsentSize, allowance.DataSize), min(conn.credit, allowance.WindowIncrement)
 	if size > 0 || increment > 0 || conn.isAckDue || (conn.isRepeatDue && allowance.DataSize > 0) {
 		conn.script.events = append(conn.script.events, conn.name)
@@ -118,6 +122,7 @@ func (conn *testConn) Transmit(allowance tcp.Allowance) tcp.Status {
 		HasBacklog: conn.unsentSize > 0 || conn.credit > 0 || conn.isRepeatDue, BacklogSize: conn.unsentSize,
 		HasSentNewData: size > 0, OutstandingSize: conn.pipeSize, PipeSize: conn.pipeSize, OldestSentAt: conn.sentAt, LatestSentAt: conn.sentAt,
 		WindowIncrement: increment, IsGuestBacklogged: true, SendSegmentSize: conn.segmentSize, ReceiveSegmentSize: conn.segmentSize,
+		IsPreloading: conn.isPaused,
 	}
 }
 
@@ -131,7 +136,7 @@ func (s *script) addConns(vm *VM, count int, template testConn) (conns []*testCo
 		conn.Open(vm, conn)
 		conn.Submit()
 		conn.unsentSize, conn.credit = template.unsentSize, template.credit
-		conn.isAckDue, conn.isRepeatDue = template.isAckDue, template.isRepeatDue
+		conn.isAckDue, conn.isRepeatDue, conn.isPaused = template.isAckDue, template.isRepeatDue, template.isPaused
 		conn.Submit()
 		conns = append(conns, conn)
 	}

@@ -48,6 +48,8 @@ type VM struct {
 	probingFlow *Flow
 	// catchUpEnd ends the catchUpPeriod of the last resume.
 	catchUpEnd time.Duration
+	// preloadCount counts the transmissions to this path during the present pause.
+	preloadCount int
 }
 
 // attachment is one stay of a VM on a path. It remains in the tenant's turns after the VM has left.
@@ -88,7 +90,7 @@ func (vm *VM) attach(path *Path) {
 		path.tenants[vm.tenantName] = owner
 	}
 	owner.vmCount++
-	vm.path, vm.attached = path, &attachment{vm: vm, tenant: owner}
+	vm.path, vm.attached, vm.preloadCount = path, &attachment{vm: vm, tenant: owner}, 0
 	vm.window = max(vm.window, 2*path.scheduler.initialWindow)
 	if path.smoothedRoundTrip == 0 {
 		path.CheckMTU()

@@ -215,7 +215,7 @@ func TestResumeRetransmitsAtOnce(t *testing.T) {
 	s.RunTimers(s.now)
 	s.expect("")
 	s.Resume(s.now)
-	s.expect("A -2+1 ack 3, A 0+10 ack 0, A 10+5 ack 0")
+	s.expect("A -2+1 ack 3, A 0+15 ack 0")
 	s.inject(ack, 3, 10, nil, nil)
 	s.expect("acked 10, A 8+1 ack 3")
 	if s.send.roundTrip.smoothed > time.Second {

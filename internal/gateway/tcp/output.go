@@ -8,6 +8,8 @@ type Allowance struct {
 	// DataSize bounds the growth of the data in the network, and WindowIncrement that of the receive
 	// window. A positive value permits at least two segments.
 	DataSize, WindowIncrement int
+	// IsPreloadFull keeps a paused connection's further data for the resume.
+	IsPreloadFull bool
 }
 
 var unlimited = Allowance{DataSize: maxCongestionWindow, WindowIncrement: MaxWindow}

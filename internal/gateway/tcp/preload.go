@@ -24,8 +24,12 @@ func (e *Endpoint) Preload(end time.Duration) {
 // flushPreload is FlushWithin for a paused connection.
 func (c *Conn) flushPreload(allowance Allowance, now time.Duration, status *Status) {
 	if now < c.preloadEnd && c.isHoldingAck() {
-		c.flushData(allowance.DataSize, now)
+		if !allowance.IsPreloadFull {
+			c.flushData(allowance.DataSize, now)
+		}
 		c.send.describeData(status)
+		// Resume submits the connection again, so it need not wait for a turn.
+		status.HasBacklog = status.HasBacklog && !allowance.IsPreloadFull
 		status.IsPreloading = true
 	}
 }

@@ -12,8 +12,9 @@ func startPreload(t *testing.T) *restartScript {
 	s.expect("A 0+1 ack 10")
 	s.Pause(s.now)
 	s.Preload(s.now + time.Second)
+	s.expect("A 0+1 ack 0")
 	s.Write([]byte("b"))
-	s.expect("A 0+1 ack 0, A 1+1 ack 0")
+	s.expect("A 1+1 ack 0")
 	if deadline := s.GetDeadline(); deadline != 0 {
 		t.Fatalf("a paused connection has the deadline %s, expected none", deadline)
 	}
@@ -49,7 +50,7 @@ func TestLostPreloadIsRetransmittedAtTheResume(t *testing.T) {
 			s.Write([]byte("c"))
 			s.expect("")
 			s.Resume(s.now)
-			s.expect("A 0+1 ack 10, A 1+1 ack 10, A 2+1 ack 10")
+			s.expect("A 0+3 ack 10")
 		})
 	}
 }
@@ -64,4 +65,17 @@ func TestPreloadReplacesTheAckOfAnIdleConnection(t *testing.T) {
 	s.expect("A 0+1 ack 0")
 	s.pauseFor(300*time.Millisecond, 0, 0)
 	s.expect("")
+}
+
+func TestFullPreloadKeepsDataForTheResume(t *testing.T) {
+	s := startPreload(t)
+	for _, data := range []string{"c", "d"} {
+		s.Write([]byte(data))
+		status := s.FlushWithin(Allowance{DataSize: 1000, IsPreloadFull: true}, s.now)
+		if status.HasBacklog || status.PipeSize != 2 || len(s.packets) > 0 {
+			t.Fatalf("the status is %+v with %d packets, expected a PipeSize of 2, no backlog and no packet", status, len(s.packets))
+		}
+	}
+	s.Resume(s.now)
+	s.expect("A 2+2 ack 10")
 }

@@ -171,8 +171,9 @@ func (c *Conn) flushData(allowedSize int, now time.Duration) (hasSent bool) {
 	switch {
 	case allowedSize > 0:
 		pipeLimit := s.getPipe() + max(int32(min(allowedSize, maxCongestionWindow)), 2*s.mss)
+		hasSent = c.joinNewData(pipeLimit, now)
 		c.retransmitLost(pipeLimit, now)
-		hasSent = c.sendNewData(pipeLimit, now)
+		hasSent = c.sendNewData(pipeLimit, now) || hasSent
 	case s.isRepairing():
 		c.retransmitLost(s.congestionWindow, now)
 	}
@@ -231,6 +232,16 @@ func (s *sender) getUnsent() int32 {
 }
 
 func (c *Conn) sendNewData(pipeLimit int32, now time.Duration) bool {
+	start := c.send.next
+	if !c.addNewFlight(pipeLimit, now) {
+		return false
+	}
+	c.emitRange(start, c.send.next, now)
+	return true
+}
+
+// addNewFlight moves SND.NXT over the data that may be sent, and reports whether there is any.
+func (c *Conn) addNewFlight(pipeLimit int32, now time.Duration) bool {
 	s := &c.send
 	unsent, congestionSpace := s.getUnsent(), s.congestionWindow-s.getPipe()
 	size := s.getSendableSize(pipeLimit)
@@ -247,11 +258,15 @@ func (c *Conn) sendNewData(pipeLimit int32, now time.Duration) bool {
 	if receive := &c.receive; now-receive.lastData < ackDelay {
 		receive.isInteractive = true
 	}
-	start := s.next
 	s.next = s.next.Add(seqnum.Size(size))
 	s.addFlight(now)
-	c.emitRange(start, s.next, now)
 	return true
+}
+
+// getRetransmissionSpace returns the size of the whole segments that the congestion window and pipeLimit permit.
+func (s *sender) getRetransmissionSpace(pipeLimit int32) int32 {
+	space := min(s.congestionWindow, pipeLimit) - s.getPipe()
+	return space - space%s.mss
 }
 
 func (c *Conn) retransmitLost(pipeLimit int32, now time.Duration) {
@@ -260,14 +275,15 @@ func (c *Conn) retransmitLost(pipeLimit int32, now time.Duration) {
 		if !s.flights[index].isLost {
 			continue
 		}
-		space := min(s.congestionWindow, pipeLimit) - s.getPipe()
-		if space -= space % s.mss; space <= 0 {
+		space := s.getRetransmissionSpace(pipeLimit)
+		if space <= 0 {
 			if !s.isFastRetransmitDue {
 				return
 			}
 			space = s.mss
 		}
 		s.isFastRetransmitDue = false
+		s.mergeLostFlights(index)
 		s.splitFlight(index, s.getFlightStart(index).Add(seqnum.Size(space)))
 		c.retransmitFlight(index, now)
 	}
