@@ -57,6 +57,14 @@ func (path *Path) getSpace() int {
 	return path.window.getSpace()
 }
 
+// restartWindowIfQuiet prepares for a resume, at which all loops of the fleet start together. The window of
+// a path with little traffic is from a time with other competition (RFC 7661).
+func (path *Path) restartWindowIfQuiet() {
+	if path.turns.isEmpty() && path.scheduler.getTime()-path.probedAt >= silenceTimeout {
+		path.window.restart(path.scheduler.restartWindow, path.scheduler.initialWindow)
+	}
+}
+
 // markReady makes the next Scheduler.Serve visit the path if flows wait for it.
 func (path *Path) markReady() {
 	if !path.isReady && !path.turns.isEmpty() {

@@ -70,6 +70,46 @@ func TestLoopsOfAFleetShareTheInitialWindow(t *testing.T) {
 	s.expect("90*data") // A quarter of 238, and half as many that count as light traffic.
 }
 
+func TestMoveRestartsTheWindowOfAQuietPath(t *testing.T) {
+	for _, row := range []struct {
+		name            string
+		loopCount, size int
+		idleTime        time.Duration
+		expectedSize    int
+	}{
+		{"grown", 16, maxWindow, silenceTimeout, fleetWindow / 16},
+		{"shrunk", 16, fleetWindow / 64, silenceTimeout, fleetWindow / 16},
+		{"in use", 16, maxWindow, silenceTimeout / 2, maxWindow},
+		{"large fleet", 1024, minInitialWindow, silenceTimeout, fleetWindow / 1024},
+	} {
+		s := newScript(t)
+		s.scheduler.SetFleetLoopCount(row.loopCount)
+		s.addVM("a")
+		s.window.size = row.size
+		s.advanceTime(row.idleTime)
+		NewVM("b", s.scheduler.NewPath(&script{}, MTURange{Min: 1500, Max: 1500})).MoveTo(s.Path)
+		if s.window.size != row.expectedSize {
+			t.Errorf("%s: the window is %d, expected %d", row.name, s.window.size, row.expectedSize)
+		}
+	}
+}
+
+func TestLoopOfALargeFleetResumesWithSlowStart(t *testing.T) {
+	s := newScript(t)
+	s.scheduler.SetFleetLoopCount(1024)
+	s.addConns(s.addVM("a"), 20, testConn{name: "earlier", unsentSize: messageSize})
+	s.advanceTime(time.Second)
+	vm := NewVM("b", s.scheduler.NewPath(&script{}, MTURange{Min: 1500, Max: 1500}))
+	vm.MoveTo(s.Path)
+	s.answerProbes(time.Millisecond, 0)
+	s.takeEvents()
+	s.addConns(vm, 50, testConn{name: "data", unsentSize: messageSize})
+	for _, expected := range []string{"2*data", "4*data", "8*data", "15*data"} {
+		s.expect(expected)
+		s.answerProbes(time.Millisecond, 0)
+	}
+}
+
 func TestOldAndInventedReceiptsAreIgnored(t *testing.T) {
 	s := newScript(t)
 	vm := s.addVM("a")

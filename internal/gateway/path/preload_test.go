@@ -14,6 +14,7 @@ func TestPreloadIsLimitedByTheRoundTrip(t *testing.T) {
 		{100 * time.Microsecond, 1, "16*data"},
 		{2 * time.Millisecond, 1, "62*data"},
 		{2 * time.Millisecond, 8, "31*data"},
+		{2 * time.Millisecond, 1024, "data"},
 	} {
 		s := newScript(t)
 		s.scheduler.SetFleetLoopCount(row.loopCount)

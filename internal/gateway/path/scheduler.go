@@ -45,22 +45,25 @@ type Scheduler struct {
 	timers  *timerwheel.Wheel
 	// ready holds the paths that may have both waiting flows and window space.
 	ready fifo[*Path]
-	// initialWindow is this loop's share of fleetWindow.
-	initialWindow         int
-	silentPathCount       int
-	linkLoss              linkLoss
-	congestedReceiptCount atomic.Int64
-	linkQueue             linkQueue
+	// restartWindow is this loop's share of fleetWindow, and initialWindow the same, but at least minInitialWindow.
+	restartWindow, initialWindow int
+	silentPathCount              int
+	linkLoss                     linkLoss
+	congestedReceiptCount        atomic.Int64
+	linkQueue                    linkQueue
 }
 
 // NewScheduler returns a Scheduler without paths. getTime returns a positive monotonic time.
 func NewScheduler(getTime func() time.Duration) *Scheduler {
-	return &Scheduler{getTime: getTime, timers: timerwheel.New(time.Millisecond), initialWindow: maxInitialWindow}
+	scheduler := &Scheduler{getTime: getTime, timers: timerwheel.New(time.Millisecond)}
+	scheduler.SetFleetLoopCount(1)
+	return scheduler
 }
 
 // SetFleetLoopCount takes the number of event loops in all gateways.
 func (scheduler *Scheduler) SetFleetLoopCount(count int) {
-	scheduler.initialWindow = min(max(fleetWindow/max(count, 1), minInitialWindow), maxInitialWindow)
+	scheduler.restartWindow = min(max(fleetWindow/max(count, 1), TransmissionCost), maxInitialWindow)
+	scheduler.initialWindow = max(scheduler.restartWindow, minInitialWindow)
 }
 
 // getMinWindow returns the lower bound for the windows of paths and of VMs.

@@ -73,13 +73,9 @@ func NewVM(tenantName string, path *Path) *VM {
 // MoveTo puts the VM and its waiting flows on path. The caller must also Reset each flow.
 func (vm *VM) MoveTo(path *Path) {
 	vm.Close()
+	path.restartWindowIfQuiet() // It precedes the probes of this move, which would count as traffic.
 	vm.attach(path)
 	path.CheckMTU() // A move begins with a pause, so the result precedes the resume.
-	if path.turns.isEmpty() && path.scheduler.getTime()-path.probedAt >= silenceTimeout {
-		// The path has little traffic, so its window is from a time with other competition.
-		path.window.size = path.scheduler.initialWindow
-		path.window.markDelivered(path.window.sentPosition)
-	}
 	vm.requestTurn()
 }
 
