@@ -14,8 +14,9 @@ import (
 // unlimitedMemory takes no other event.
 type unlimitedMemory struct{ Handler }
 
-func (unlimitedMemory) ReserveInputMemory(size int) int  { return size }
-func (unlimitedMemory) ReserveWindowMemory(size int) int { return size }
+func (unlimitedMemory) ReserveInputMemory(size int) int    { return size }
+func (unlimitedMemory) ReserveWindowMemory(size int) int   { return size }
+func (unlimitedMemory) ReserveRoundingMemory(size int) int { return size }
 
 // connectPlainLeg returns a leg, its socket and its client's.
 func connectPlainLeg(t *testing.T, group *Group, handler PlainHandler) (leg *plainLeg, accepted *net.TCPConn, client net.Conn) {

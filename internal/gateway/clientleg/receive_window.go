@@ -16,8 +16,7 @@ import (
 
 const (
 	initialReceiveWindow = 1 << 16
-	// Linux rounds a window up to the unit of its scale at each ACK, so a client that sends
-	// less than 1<<receiveWindowScale bytes for each ACK never closes it.
+	// receiveWindowScale permits a window of 4 MiB. A larger one would need more of reserveRounding.
 	receiveWindowScale = 6
 	// maxUploadRate, in bytes a second, limits the window of a client with a short round trip.
 	maxUploadRate = 250_000_000

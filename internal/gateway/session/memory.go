@@ -36,6 +36,16 @@ func (s *streams) ReserveInputMemory(size int) int {
 	return size
 }
 
+// ReserveRoundingMemory implements clientleg.PlainHandler. Nothing else takes an account beyond what remains
+// free, so a spent account still has memory for this, until it holds 4/3 of what remains free.
+func (s *streams) ReserveRoundingMemory(size int) int {
+	free := s.account.limits.GrowthBudget - s.account.limits.reserved.Load()
+	size = min(size, int(max(0, free-s.account.reserved.Load()*3/4)/2))
+	s.account.addReservation(size)
+	s.inputReservation += int32(size)
+	return size
+}
+
 // ReserveWindowMemory implements clientleg.PlainHandler. An idle client keeps its window for as long as it is connected. So
 // all windows together get half of the budget at most, and a tenant's get as much of that half as then remains free.
 func (s *streams) ReserveWindowMemory(size int) int {

@@ -24,3 +24,20 @@ func TestReceiveWindowsLeaveMemoryForOtherSessions(t *testing.T) {
 		t.Errorf("%d bytes stay reserved, %d of them for windows, expected 0", limits.reserved.Load(), limits.windowReserved.Load())
 	}
 }
+
+func TestSpentAccountHasBoundedMemoryForRounding(t *testing.T) {
+	const budget = 70 << 20
+	limits := newLimits(budget)
+	s := &streams{account: limits.GetAccount("first")}
+	s.ReserveInputMemory(budget)
+	size := 0
+	for range 100 {
+		size += s.ReserveRoundingMemory(1 << 20)
+	}
+	if size < 4<<20 || size > 5<<20 {
+		t.Errorf("%d bytes are reserved for rounding, expected 4 to 5 MiB", size)
+	}
+	if s.releaseMemory(); limits.reserved.Load() != 0 {
+		t.Errorf("%d bytes stay reserved, expected 0", limits.reserved.Load())
+	}
+}
