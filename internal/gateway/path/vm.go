@@ -48,6 +48,8 @@ type VM struct {
 	probingFlow *Flow
 	// catchUpEnd ends the catchUpPeriod of the last resume.
 	catchUpEnd time.Duration
+	// preloadCount counts the transmissions to this path during the present pause.
+	preloadCount int
 }
 
 // attachment is one stay of a VM on a path. It remains in the tenant's turns after the VM has left.
@@ -71,13 +73,9 @@ func NewVM(tenantName string, path *Path) *VM {
 // MoveTo puts the VM and its waiting flows on path. The caller must also Reset each flow.
 func (vm *VM) MoveTo(path *Path) {
 	vm.Close()
+	path.restartWindowIfQuiet() // It precedes the probes of this move, which would count as traffic.
 	vm.attach(path)
 	path.CheckMTU() // A move begins with a pause, so the result precedes the resume.
-	if path.turns.isEmpty() && path.scheduler.getTime()-path.probedAt >= silenceTimeout {
-		// The path has little traffic, so its window is from a time with other competition.
-		path.window.size = path.scheduler.initialWindow
-		path.window.markDelivered(path.window.sentPosition)
-	}
 	vm.requestTurn()
 }
 
@@ -88,7 +86,7 @@ func (vm *VM) attach(path *Path) {
 		path.tenants[vm.tenantName] = owner
 	}
 	owner.vmCount++
-	vm.path, vm.attached = path, &attachment{vm: vm, tenant: owner}
+	vm.path, vm.attached, vm.preloadCount = path, &attachment{vm: vm, tenant: owner}, 0
 	vm.window = max(vm.window, 2*path.scheduler.initialWindow)
 	if path.smoothedRoundTrip == 0 {
 		path.CheckMTU()
