@@ -81,7 +81,7 @@ A session that had its result already crashed the first successor at its end, be
 
 An adopted leg has another gateway's address, so a loop finds legs in a map by VM and 4-tuple. With that index, the simplest allocator is a cursor over the loop's shuffled ports that skips the taken ones. Keeping the list of free ports would have needed an owner for each port across transfers, returns and tombstones, and 60,000 tombstones would have used it up.
 
-So a port is now unique only for one port of one VM, and nothing in a loop limits a process to 60,000 sessions. The limit itself stays until a larger process has been measured. `loop.MaxSessionCount` is its only definition. The default of `--max-sessions`, the huge page range in `memory.go`, `maxEndedCount` and `public.maxCheckCount` refer to it.
+So a port is now unique only for one port of one VM, and nothing in a loop limits a process to 60,000 sessions. [session-limit.md](session-limit.md) has the limit that replaced it.
 
 ## Steady state
 

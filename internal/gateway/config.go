@@ -32,6 +32,9 @@ const (
 // engineName is the only value of the setting engine, which existing configuration files may have.
 const engineName = "native"
 
+// DefaultMaxSessions leaves most of the default memory budget to the windows of busy sessions.
+const DefaultMaxSessions = 60000
+
 // Config holds the settings of `ovgated gateway`. Start from DefaultConfig.
 type Config struct {
 	daemon.Config   `yaml:",inline"`
@@ -68,7 +71,7 @@ func DefaultConfig() Config {
 		MTU:             1500,
 		HostTimeout:     5 * time.Minute,
 		ReattachTimeout: 10 * time.Second,
-		MaxSessions:     loop.MaxSessionCount,
+		MaxSessions:     DefaultMaxSessions,
 		MemoryMiB:       16 << 10,
 		Public:          public.Settings{MaxListenerCount: public.DefaultMaxListenerCount},
 	}
@@ -141,5 +144,5 @@ func (config *Config) GetLoopCount() int {
 
 // ComputeSessionCapacity returns the number of sessions that a process with the given descriptor limit can hold.
 func ComputeSessionCapacity(descriptorLimit int) int {
-	return min(loop.MaxSessionCount, descriptorLimit-min(descriptorLimit/2, reservedDescriptors+handshakeDescriptors))
+	return descriptorLimit - min(descriptorLimit/2, reservedDescriptors+handshakeDescriptors)
 }

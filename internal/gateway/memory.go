@@ -20,7 +20,7 @@ const (
 	// A heap counts as large from largeHeapSize live bytes on, until it has shrunk to half of that.
 	largeHeapSize     = 32 << 20
 	heapCheckInterval = 500 * time.Millisecond
-	// The heap uses huge pages from largeHeapSize to hugePageHeapEnd bytes, which hold loop.MaxSessionCount sessions.
+	// The heap uses huge pages from largeHeapSize to hugePageHeapEnd bytes, which hold 60,000 sessions.
 	hugePageHeapEnd = 1 << 30
 	// hugePageBlockSize bounds what the runtime clears if a block begins in memory that was in use.
 	hugePageBlockSize = 8 << 20

@@ -17,7 +17,7 @@ import (
 )
 
 // maxEndedCount bounds the memory for the results that clients have not fetched, at about 200 bytes each.
-const maxEndedCount = MaxSessionCount
+const maxEndedCount = 1 << 16
 
 // Presence is what a gateway has of a session.
 type Presence uint8

@@ -2,7 +2,7 @@ package public
 
 import "sync"
 
-// maxCheckCount is within the ports that loop.MaxSessionCount leaves, since each open health check has one, and all may go to one port of one VM.
+// maxCheckCount is within the ports that loop.MaxVMSessionCount leaves, since each open health check has one, and all may go to one port of one VM.
 const maxCheckCount = 4096
 
 // checkLimiter counts the open health checks. A tenant may have as many as then remain free. It is safe for concurrent use.

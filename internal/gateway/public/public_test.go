@@ -232,7 +232,7 @@ func TestReplicaKeepsItsListDuringASnapshot(t *testing.T) {
 }
 
 func TestHealthChecksLeaveThePortsToSessions(t *testing.T) {
-	const sparePortCount = 1<<16 - 1024 - loop.MaxSessionCount
+	const sparePortCount = 1<<16 - 1024 - loop.MaxVMSessionCount
 	locate := func(vm model.VMID) (model.Location, bool) {
 		return model.Location{VM: vm, State: model.StatePaused}, true
 	}

@@ -100,7 +100,7 @@ func applyDescriptorLimit(requested int) (int, error) {
 
 // computeUsableCapacity returns the number of sessions that a gateway process admits, whichever tenants they belong to.
 func computeUsableCapacity(definition *workload.Workload, descriptorLimit int) int {
-	return max(gateway.ComputeTenantCapacity(gateway.ComputeSessionCapacity(descriptorLimit-countPublicListeners(definition))), 1)
+	return max(gateway.ComputeTenantCapacity(min(gateway.DefaultMaxSessions, gateway.ComputeSessionCapacity(descriptorLimit-countPublicListeners(definition)))), 1)
 }
 
 // computeGatewayProcessCount returns the fewest processes for each gateway node with which the
