@@ -1,11 +1,6 @@
 package client
 
-import (
-	"net"
-	"testing"
-
-	"github.com/ovgate/ovgate/internal/protocol/frame"
-)
+import "testing"
 
 // An absent client waits longSearchTimeout for a silent gateway before it reports a crash.
 func TestSessionWithHeartbeatDatagramsIsNotAbsentAtAReset(t *testing.T) {
@@ -20,12 +15,8 @@ func TestSessionWithHeartbeatDatagramsIsNotAbsentAtAReset(t *testing.T) {
 	conn.heartbeatSource, conn.heardAt = heartbeatsInDatagrams, readClock()-2*minAbsence
 	conn.mutex.Unlock()
 
-	receiver, sender := net.Pipe()
-	go func() {
-		_, _ = sender.Write(frame.AppendHeartbeatDatagram(nil, frame.Cookie{}, 2*frame.HeartbeatInterval))
-		sender.Close()
-	}()
-	monitor.subscriptions.receiveHeartbeats(current, receiver, frame.Cookie{})
+	datagramTime := readClock()
+	monitor.subscriptions.checkSessions(current)
 	// The only gateway stops answering, so nothing ends the watch.
 	gateway := fleet.gateways[0]
 	gateway.issueVerdict(false)
@@ -34,8 +25,7 @@ func TestSessionWithHeartbeatDatagramsIsNotAbsentAtAReset(t *testing.T) {
 
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	watched := *monitor.watches[gateway.incarnation].sessions[conn.getConnection()]
-	if watched.lostAt = watched.addedAt; watched.wasAbsent() {
-		t.Errorf("the session counts as absent for %v, expected the time since the last datagram", watched.lostAt-watched.heardAt)
+	if watched := monitor.watches[gateway.incarnation].sessions[conn.getConnection()]; watched.heardAt < datagramTime {
+		t.Errorf("the session counts as absent for %v, expected at most the %v since the last datagram", watched.addedAt-watched.heardAt, watched.addedAt-datagramTime)
 	}
 }
