@@ -13,4 +13,6 @@ A wrong guess was the 4 s after which refused connections suffice without a witn
 | Ignore the witnesses once another incarnation answers at the endpoint | Not built. A client of a process that is still down, or without any witness, would still wait longer than the stall rule allowed. |
 | Excuse the wait until P3's deadline | Chosen. It also hides the first cause, which therefore has its own test. |
 
-**Test.** `TestSessionWithHeartbeatDatagramsIsNotAbsentAtAReset` in `client`.
+**Result.** The 15 failed histories pass the new rule. Of 15 new runs on four shared cores, 10 passed. In the other five, the recorder's timers were 0.8 to 2.6 s late, because up to four other test runs had the same cores. They had stalls of live sessions, and two had late resets. Those were not traced further.
+
+**Test.** `TestSessionWithHeartbeatDatagramsIsNotAbsentAtAReset` in `client`. Its first version sent a datagram too early to count, and passed only while the process was younger than 8 s.
