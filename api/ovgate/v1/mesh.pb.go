@@ -177,6 +177,7 @@ type MeshMessage struct {
 	//	*MeshMessage_ClaimResults
 	//	*MeshMessage_HolderQuery
 	//	*MeshMessage_HolderDenial
+	//	*MeshMessage_HealthReport
 	Body          isMeshMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -543,6 +544,15 @@ func (x *MeshMessage) GetHolderDenial() *HolderDenial {
 	return nil
 }
 
+func (x *MeshMessage) GetHealthReport() *HealthReport {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_HealthReport); ok {
+			return x.HealthReport
+		}
+	}
+	return nil
+}
+
 type isMeshMessage_Body interface {
 	isMeshMessage_Body()
 }
@@ -696,6 +706,10 @@ type MeshMessage_HolderDenial struct {
 	HolderDenial *HolderDenial `protobuf:"bytes,73,opt,name=holder_denial,json=holderDenial,proto3,oneof"`
 }
 
+type MeshMessage_HealthReport struct {
+	HealthReport *HealthReport `protobuf:"bytes,216,opt,name=health_report,json=healthReport,proto3,oneof"`
+}
+
 func (*MeshMessage_Heartbeat) isMeshMessage_Body() {}
 
 func (*MeshMessage_LocationUpdate) isMeshMessage_Body() {}
@@ -767,6 +781,8 @@ func (*MeshMessage_ClaimResults) isMeshMessage_Body() {}
 func (*MeshMessage_HolderQuery) isMeshMessage_Body() {}
 
 func (*MeshMessage_HolderDenial) isMeshMessage_Body() {}
+
+func (*MeshMessage_HealthReport) isMeshMessage_Body() {}
 
 // Hello presents the sender's signed Registration. It is the only unauthenticated control message.
 type Hello struct {
@@ -2783,7 +2799,7 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xa6\x12\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xe7\x12\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -2825,7 +2841,8 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x0esession_claims\x18F \x01(\v2\x18.ovgate.v1.SessionClaimsH\x00R\rsessionClaims\x12>\n" +
 	"\rclaim_results\x18G \x01(\v2\x17.ovgate.v1.ClaimResultsH\x00R\fclaimResults\x12;\n" +
 	"\fholder_query\x18H \x01(\v2\x16.ovgate.v1.HolderQueryH\x00R\vholderQuery\x12>\n" +
-	"\rholder_denial\x18I \x01(\v2\x17.ovgate.v1.HolderDenialH\x00R\fholderDenialB\x06\n" +
+	"\rholder_denial\x18I \x01(\v2\x17.ovgate.v1.HolderDenialH\x00R\fholderDenial\x12?\n" +
+	"\rhealth_report\x18\xd8\x01 \x01(\v2\x17.ovgate.v1.HealthReportH\x00R\fhealthReportB\x06\n" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
@@ -3027,7 +3044,8 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*Signed)(nil),              // 37: ovgate.v1.Signed
 	(*ConnectionUpdate)(nil),    // 38: ovgate.v1.ConnectionUpdate
 	(*ConnectionAck)(nil),       // 39: ovgate.v1.ConnectionAck
-	(*Location)(nil),            // 40: ovgate.v1.Location
+	(*HealthReport)(nil),        // 40: ovgate.v1.HealthReport
+	(*Location)(nil),            // 41: ovgate.v1.Location
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	4,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
@@ -3066,24 +3084,25 @@ var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	28, // 33: ovgate.v1.MeshMessage.claim_results:type_name -> ovgate.v1.ClaimResults
 	29, // 34: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
 	30, // 35: ovgate.v1.MeshMessage.holder_denial:type_name -> ovgate.v1.HolderDenial
-	37, // 36: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	5,  // 37: ovgate.v1.Heartbeat.feed_status:type_name -> ovgate.v1.FeedStatus
-	37, // 38: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
-	40, // 39: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 40: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	40, // 41: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	40, // 42: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
-	37, // 43: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
-	25, // 44: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
-	25, // 45: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
-	1,  // 46: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
-	27, // 47: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
-	29, // 48: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	40, // 36: ovgate.v1.MeshMessage.health_report:type_name -> ovgate.v1.HealthReport
+	37, // 37: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	5,  // 38: ovgate.v1.Heartbeat.feed_status:type_name -> ovgate.v1.FeedStatus
+	37, // 39: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	41, // 40: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 41: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	41, // 42: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	41, // 43: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
+	37, // 44: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
+	25, // 45: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
+	25, // 46: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
+	1,  // 47: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
+	27, // 48: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
+	29, // 49: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -3130,6 +3149,7 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_ClaimResults)(nil),
 		(*MeshMessage_HolderQuery)(nil),
 		(*MeshMessage_HolderDenial)(nil),
+		(*MeshMessage_HealthReport)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

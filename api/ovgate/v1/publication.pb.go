@@ -30,7 +30,7 @@ type Publication struct {
 	AllowedSources []string `protobuf:"bytes,2,rep,name=allowed_sources,json=allowedSources,proto3" json:"allowed_sources,omitempty"`
 	// Sends a PROXY protocol version 2 header to the backend.
 	ProxyProtocol bool `protobuf:"varint,3,opt,name=proxy_protocol,json=proxyProtocol,proto3" json:"proxy_protocol,omitempty"`
-	// The period of each gateway's health checks. Zero disables them.
+	// The period of each backend's health checks. Zero disables them.
 	HealthIntervalMs uint32 `protobuf:"varint,4,opt,name=health_interval_ms,json=healthIntervalMs,proto3" json:"health_interval_ms,omitempty"`
 	// The name for which the brokers answer DNS queries. Ignored in a request.
 	DnsName string `protobuf:"bytes,5,opt,name=dns_name,json=dnsName,proto3" json:"dns_name,omitempty"`
@@ -332,6 +332,113 @@ func (x *ConnectionAck) GetOffset() uint64 {
 	return 0
 }
 
+// HealthReport goes to every gateway with a public address. A gateway that sends one each second takes a share of the health checks.
+type HealthReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Results       []*HealthResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HealthReport) Reset() {
+	*x = HealthReport{}
+	mi := &file_ovgate_v1_publication_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HealthReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HealthReport) ProtoMessage() {}
+
+func (x *HealthReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_publication_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HealthReport.ProtoReflect.Descriptor instead.
+func (*HealthReport) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_publication_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HealthReport) GetResults() []*HealthResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// HealthResult replaces any earlier result for the same port of a VM.
+type HealthResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	VmId  []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Port  uint32                 `protobuf:"varint,2,opt,name=port,proto3" json:"port,omitempty"`
+	// The time for which the backend counts as unhealthy without a further result. Zero if it is healthy.
+	UnhealthySeconds uint32 `protobuf:"varint,3,opt,name=unhealthy_seconds,json=unhealthySeconds,proto3" json:"unhealthy_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *HealthResult) Reset() {
+	*x = HealthResult{}
+	mi := &file_ovgate_v1_publication_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HealthResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HealthResult) ProtoMessage() {}
+
+func (x *HealthResult) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_publication_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HealthResult.ProtoReflect.Descriptor instead.
+func (*HealthResult) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_publication_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HealthResult) GetVmId() []byte {
+	if x != nil {
+		return x.VmId
+	}
+	return nil
+}
+
+func (x *HealthResult) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
+func (x *HealthResult) GetUnhealthySeconds() uint32 {
+	if x != nil {
+		return x.UnhealthySeconds
+	}
+	return 0
+}
+
 var File_ovgate_v1_publication_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_publication_proto_rawDesc = "" +
@@ -362,7 +469,13 @@ const file_ovgate_v1_publication_proto_rawDesc = "" +
 	"\x0esnapshot_count\x18\x05 \x01(\x04R\rsnapshotCount\"?\n" +
 	"\rConnectionAck\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offsetB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"A\n" +
+	"\fHealthReport\x121\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.ovgate.v1.HealthResultR\aresults\"d\n" +
+	"\fHealthResult\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x12\n" +
+	"\x04port\x18\x02 \x01(\rR\x04port\x12+\n" +
+	"\x11unhealthy_seconds\x18\x03 \x01(\rR\x10unhealthySecondsB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_publication_proto_rawDescOnce sync.Once
@@ -376,22 +489,25 @@ func file_ovgate_v1_publication_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_publication_proto_rawDescData
 }
 
-var file_ovgate_v1_publication_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_ovgate_v1_publication_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_ovgate_v1_publication_proto_goTypes = []any{
 	(*Publication)(nil),       // 0: ovgate.v1.Publication
 	(*PublicationRecord)(nil), // 1: ovgate.v1.PublicationRecord
 	(*ConnectionUpdate)(nil),  // 2: ovgate.v1.ConnectionUpdate
 	(*ConnectionAck)(nil),     // 3: ovgate.v1.ConnectionAck
-	(*Target)(nil),            // 4: ovgate.v1.Target
+	(*HealthReport)(nil),      // 4: ovgate.v1.HealthReport
+	(*HealthResult)(nil),      // 5: ovgate.v1.HealthResult
+	(*Target)(nil),            // 6: ovgate.v1.Target
 }
 var file_ovgate_v1_publication_proto_depIdxs = []int32{
 	0, // 0: ovgate.v1.PublicationRecord.publication:type_name -> ovgate.v1.Publication
-	4, // 1: ovgate.v1.PublicationRecord.backends:type_name -> ovgate.v1.Target
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 1: ovgate.v1.PublicationRecord.backends:type_name -> ovgate.v1.Target
+	5, // 2: ovgate.v1.HealthReport.results:type_name -> ovgate.v1.HealthResult
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_publication_proto_init() }
@@ -406,7 +522,7 @@ func file_ovgate_v1_publication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_publication_proto_rawDesc), len(file_ovgate_v1_publication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

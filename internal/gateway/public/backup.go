@@ -53,6 +53,8 @@ func (protected *protectedGateway) isTakeoverComplete(now, clientTimeout time.Du
 // HandleMessage takes a mesh message from another gateway.
 func (server *Server) HandleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessage) {
 	switch body := message.Body.(type) {
+	case *ovgatev1.MeshMessage_HealthReport:
+		server.health.applyReport(sender.Incarnation, body.HealthReport)
 	case *ovgatev1.MeshMessage_ConnectionAck:
 		server.replicator.applyAck(sender.Incarnation, body.ConnectionAck)
 	case *ovgatev1.MeshMessage_ConnectionUpdate:

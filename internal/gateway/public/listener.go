@@ -124,7 +124,7 @@ func (server *Server) admitClient(service *publishedService, descriptor int, cli
 		return nil
 	}
 	c := &connection{server: server, service: service, descriptor: descriptor, pool: p, tuple: t}
-	c.request = p.newRequest(p.selectTargets(gateway.LocateVM, false), c)
+	c.request = p.newRequest(p.selectTargets(gateway.LocateVM, server.health, false), c)
 	c.request.Client = client
 	if !gateway.AdmitPublicSession(&c.request) {
 		return nil
@@ -158,7 +158,7 @@ func (c *connection) SelectTargets() []loop.Target {
 	if !current.isSameService(c.pool) {
 		current = c.pool
 	}
-	targets := current.selectTargets(c.server.config.Gateway.LocateVM, true)
+	targets := current.selectTargets(c.server.config.Gateway.LocateVM, c.server.health, true)
 	if len(targets) > 0 {
 		c.pool = current
 	}

@@ -14,20 +14,15 @@ import (
 	"github.com/ovgate/ovgate/internal/model"
 )
 
-const (
-	// maxTargetCount bounds the backends that one session tries.
-	maxTargetCount = 8
-	// unhealthyFailureCount consecutive failed checks move a backend behind all others.
-	unhealthyFailureCount = 2
-)
+// maxTargetCount bounds the backends that one session tries.
+const maxTargetCount = 8
 
 // backend is the state of one VM of a pool at this gateway. It outlives updates of the pool.
 type backend struct {
-	target                     loop.Target
-	sessionCount, failureCount atomic.Int32
-	isChecking                 atomic.Bool
-	// nextCheck belongs to Server.Run.
-	nextCheck time.Duration
+	target       loop.Target
+	sessionCount atomic.Int32
+	// schedule belongs to the healthMonitor.
+	schedule checkSchedule
 }
 
 // locateFunc is Gateway.LocateVM.
@@ -79,6 +74,15 @@ func (p *pool) isSameService(other *pool) bool {
 		len(p.backends) > 0 && p.backends[0].target.VNI == other.backends[0].target.VNI
 }
 
+// getHealthInterval returns 0 for a service without health checks.
+func (p *pool) getHealthInterval() time.Duration {
+	return time.Duration(p.record.Publication.HealthIntervalMs) * time.Millisecond
+}
+
+func (p *pool) getBackendKey(member *backend) backendKey {
+	return backendKey{member.target.Location.VM, uint16(p.record.BackendPort)}
+}
+
 func (p *pool) findBackend(vm model.VMID) *backend {
 	return p.backends[slices.IndexFunc(p.backends, func(member *backend) bool { return member.target.Location.VM == vm })]
 }
@@ -86,7 +90,7 @@ func (p *pool) findBackend(vm model.VMID) *backend {
 // selectTargets orders the covered backends: healthy before unhealthy, then running before paused,
 // then by the least connections. Ties are broken at random, so that gateways do not act in step.
 // With includesSilentHosts, the backends on such hosts follow.
-func (p *pool) selectTargets(locate locateFunc, includesSilentHosts bool) []loop.Target {
+func (p *pool) selectTargets(locate locateFunc, health *healthMonitor, includesSilentHosts bool) []loop.Target {
 	type candidate struct {
 		target loop.Target
 		rank   uint64
@@ -102,7 +106,7 @@ func (p *pool) selectTargets(locate locateFunc, includesSilentHosts bool) []loop
 		if !isCovered {
 			next.rank |= 1 << 63
 		}
-		if member.failureCount.Load() >= unhealthyFailureCount {
+		if p.getHealthInterval() != 0 && health.isUnhealthy(p.getBackendKey(member)) {
 			next.rank |= 1 << 62
 		}
 		if next.target.Location.State == model.StatePaused {
@@ -123,54 +127,6 @@ func (p *pool) newRequest(targets []loop.Target, observer loop.Observer) loop.Re
 		ID: rand.Uint64(), Tenant: p.record.Tenant, Service: p.record.Service, Port: uint16(p.record.BackendPort),
 		Targets: targets, Plain: &loop.Plain{Observer: observer},
 	}
-}
-
-// healthCheck observes one check of a backend.
-type healthCheck struct {
-	backend   *backend
-	limiter   *checkLimiter
-	tenant    string
-	hasOpened bool
-}
-
-func (*healthCheck) SelectTargets() []loop.Target { return nil }
-
-func (check *healthCheck) OnOpen(*loop.Target) { check.hasOpened = true }
-
-func (check *healthCheck) OnEnd() {
-	if check.hasOpened {
-		check.backend.failureCount.Store(0)
-	} else {
-		check.backend.failureCount.Add(1)
-	}
-	check.limiter.releaseCheck(check.tenant)
-	check.backend.isChecking.Store(false)
-}
-
-// takeDueChecks returns the health checks to start at now. A backend has one at a time, and one
-// that limiter refuses stays due.
-func (p *pool) takeDueChecks(locate locateFunc, limiter *checkLimiter, now time.Duration) (requests []loop.Request) {
-	interval := time.Duration(p.record.Publication.HealthIntervalMs) * time.Millisecond
-	for _, member := range p.backends {
-		switch {
-		case interval == 0:
-			member.failureCount.Store(0)
-		case member.nextCheck == 0 || member.nextCheck > now+interval:
-			member.nextCheck = now + rand.N(interval)
-		case now >= member.nextCheck && !member.isChecking.Load():
-			if !limiter.acquireCheck(p.record.Tenant) {
-				continue
-			}
-			member.nextCheck = now + interval
-			if target, isCovered := member.locateTarget(locate); isCovered {
-				member.isChecking.Store(true)
-				requests = append(requests, p.newRequest([]loop.Target{target}, &healthCheck{backend: member, limiter: limiter, tenant: p.record.Tenant}))
-			} else {
-				limiter.releaseCheck(p.record.Tenant)
-			}
-		}
-	}
-	return requests
 }
 
 // encodeProxyHeader returns the PROXY protocol version 2 header of a TCP connection over IPv4.

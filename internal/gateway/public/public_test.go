@@ -12,7 +12,6 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/mesh"
-	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
@@ -123,50 +122,6 @@ func FuzzApplyUpdate(f *testing.F) {
 	})
 }
 
-func TestBackendOrderAndHealth(t *testing.T) {
-	record := &ovgatev1.PublicationRecord{Publication: &ovgatev1.Publication{HealthIntervalMs: 1000}}
-	for index, name := range []string{"idle", "busy", "paused", "failing", "uncovered"} {
-		id := model.VMID{byte(index + 1)}
-		record.Backends = append(record.Backends, &ovgatev1.Target{Name: name, Address: "10.0.0.1", Location: &ovgatev1.Location{VmId: id[:]}})
-	}
-	locate := func(vm model.VMID) (model.Location, bool) {
-		if vm[0] == 3 {
-			return model.Location{VM: vm, State: model.StatePaused}, true
-		}
-		return model.Location{VM: vm, State: model.StateRunning}, vm[0] != 5
-	}
-	p, checkCounts, now := newPool(record, nil), map[string]int{}, time.Second
-	p.backends[1].sessionCount.Store(7)
-	var limiter checkLimiter
-	// The check of the paused VM stays open, as it does in the event loop.
-	runChecks := func(failingName string, expected ...string) {
-		t.Helper()
-		for range unhealthyFailureCount + 1 {
-			now += time.Second
-			for _, check := range p.takeDueChecks(locate, &limiter, now) {
-				name, observer := check.Targets[0].Name, check.Plain.Observer
-				if checkCounts[name]++; name == "paused" {
-					continue
-				}
-				if name != failingName {
-					observer.OnOpen(nil)
-				}
-				observer.OnEnd()
-			}
-		}
-		p = newPool(record, p)
-		var order []string
-		for _, target := range p.selectTargets(locate, false) {
-			order = append(order, target.Name)
-		}
-		if !slices.Equal(order, expected) || checkCounts["paused"] != 1 {
-			t.Fatalf("order is %v after checks %v, expected %v and one check of the paused VM", order, checkCounts, expected)
-		}
-	}
-	runChecks("failing", "idle", "busy", "paused", "failing")
-	runChecks("idle", "failing", "busy", "paused", "idle")
-}
-
 func TestResetterSparesNewConnections(t *testing.T) {
 	client, address := [4]byte{192, 0, 2, 1}, netip.MustParseAddr("192.0.2.2")
 	r := resetter{address: address, connections: map[tuple]struct{}{newTuple(client, 1000, 80): {}}}
@@ -228,38 +183,6 @@ func TestReplicaKeepsItsListDuringASnapshot(t *testing.T) {
 	}
 	if count := len(backup.takeConnections()); count != connectionCount {
 		t.Errorf("the replica has %d connections, expected %d", count, connectionCount)
-	}
-}
-
-func TestHealthChecksLeaveThePortsToSessions(t *testing.T) {
-	const sparePortCount = 1<<16 - 1024 - loop.MaxSessionCount
-	locate := func(vm model.VMID) (model.Location, bool) {
-		return model.Location{VM: vm, State: model.StatePaused}, true
-	}
-	var limiter checkLimiter
-	var open []loop.Request
-	startChecks := func(tenant string) (p *pool) {
-		record := &ovgatev1.PublicationRecord{Tenant: tenant, Publication: &ovgatev1.Publication{HealthIntervalMs: 1000}}
-		for index := range 2 * sparePortCount {
-			id := model.VMID{1, byte(index), byte(index >> 8)}
-			record.Backends = append(record.Backends, &ovgatev1.Target{Address: "10.0.0.1", Location: &ovgatev1.Location{VmId: id[:]}})
-		}
-		p = newPool(record, nil)
-		p.takeDueChecks(locate, &limiter, time.Second)
-		checks := p.takeDueChecks(locate, &limiter, 2*time.Second)
-		if open = append(open, checks...); len(checks) == 0 || len(open) > sparePortCount {
-			t.Fatalf("tenant %s has %d of %d open checks, expected some of at most %d", tenant, len(checks), len(open), sparePortCount)
-		}
-		return p
-	}
-	first := startChecks("first")
-	startChecks("second")
-	startChecks("third")
-	for _, check := range open {
-		check.Plain.Observer.OnEnd()
-	}
-	if checks := first.takeDueChecks(locate, &limiter, 2*time.Second); len(checks) == 0 {
-		t.Error("the refused checks did not start after the others had ended")
 	}
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/ovgate/ovgate/internal/cluster/mesh"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 const (
@@ -73,7 +74,7 @@ type Server struct {
 	replicator replicator
 	keeper     addressKeeper
 	claim      addressClaim
-	checks     checkLimiter
+	health     *healthMonitor
 	workers    sync.WaitGroup
 	ports      atomic.Pointer[[]byte]
 	// synSocket captures and releases SYNs.
@@ -108,7 +109,7 @@ func NewServer(config Config) (*Server, error) {
 	server := &Server{
 		config: config, address: netip.MustParseAddr(config.Settings.Address),
 		services: map[uint16]*publishedService{}, reviewRequests: make(chan struct{}, 1), protected: map[model.IncarnationID]*protectedGateway{},
-		closedPorts: map[uint16]bool{},
+		closedPorts: map[uint16]bool{}, health: newHealthMonitor(model.IncarnationID(config.Registration.Incarnation), config.GetTime),
 	}
 	server.replicator.config, server.replicator.log.connections = &server.config, map[tuple]int{}
 	server.keeper = addressKeeper{interfaceName: config.Settings.Interface, ownAddress: server.address, owner: newOwnerID(model.IncarnationID(config.Registration.Incarnation))}
@@ -137,6 +138,12 @@ func (server *Server) GetPorts() []byte { return *server.ports.Load() }
 
 // ApplyPublication takes a record of the feed. Open sessions are not affected.
 func (server *Server) ApplyPublication(record *ovgatev1.PublicationRecord) {
+	server.health.setPool(server.updateService(record))
+	server.RequestReview()
+}
+
+// updateService returns the service of record, and its new pool unless it is deleted.
+func (server *Server) updateService(record *ovgatev1.PublicationRecord) (*publishedService, *pool) {
 	port := uint16(record.Publication.GetPublicPort())
 	server.servicesMutex.Lock()
 	defer server.servicesMutex.Unlock()
@@ -147,11 +154,11 @@ func (server *Server) ApplyPublication(record *ovgatev1.PublicationRecord) {
 	if record.Deleted || port == 0 {
 		server.closeListener(port, service)
 		delete(server.services, port)
-	} else {
-		service.pool.Store(newPool(record, service.pool.Load()))
-		server.services[port] = service
+		return service, nil
 	}
-	server.RequestReview()
+	service.pool.Store(newPool(record, service.pool.Load()))
+	server.services[port] = service
+	return service, service.pool.Load()
 }
 
 // RequestReview makes Run open or close the listeners before its next periodic review.
@@ -171,6 +178,7 @@ func (server *Server) Run(ctx context.Context) {
 	defer server.reviewServices(ctx, false)
 	server.workers.Go(func() { server.runTakeovers(ctx) })
 	server.workers.Go(server.captureSYNs)
+	server.workers.Go(func() { server.runHealthChecks(ctx) })
 	for ticks, reviews := time.Tick(tickInterval), time.Tick(reviewInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -192,7 +200,22 @@ func (server *Server) listPeers() []*mesh.Peer {
 	return slices.DeleteFunc(server.config.Mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY), func(peer *mesh.Peer) bool { return peer.Registration.PublicAddress == "" })
 }
 
-// reviewServices opens or closes the listeners, and starts the health checks that are due.
+// runHealthChecks starts this gateway's checks and sends their results, until ctx ends.
+func (server *Server) runHealthChecks(ctx context.Context) {
+	for gateway := server.config.Gateway; wait.Sleep(ctx, reviewInterval); {
+		checks, reports := server.health.reviewChecks(gateway.LocateVM, gateway.CheckAvailability() == nil)
+		for _, check := range checks {
+			gateway.CheckHealth(check)
+		}
+		for _, peer := range server.listPeers() {
+			for _, report := range reports {
+				server.config.Mesh.Send(peer, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_HealthReport{HealthReport: report}})
+			}
+		}
+	}
+}
+
+// reviewServices opens or closes the listeners.
 func (server *Server) reviewServices(ctx context.Context, isAvailable bool) {
 	server.servicesMutex.Lock()
 	defer server.servicesMutex.Unlock()
@@ -209,9 +232,6 @@ func (server *Server) reviewServices(ctx context.Context, isAvailable bool) {
 		}
 		ports = append(ports, make([]byte, max(0, int(port/8)+1-len(ports)))...)
 		ports[port/8] |= 1 << (port % 8)
-		for _, request := range service.pool.Load().takeDueChecks(server.config.Gateway.LocateVM, &server.checks, server.config.GetTime()) {
-			server.config.Gateway.CheckHealth(request)
-		}
 	}
 	server.resetAbortedHandshakes(ctx)
 	if !slices.Equal(*server.ports.Swap(&ports), ports) {
