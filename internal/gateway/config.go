@@ -70,7 +70,6 @@ func DefaultConfig() Config {
 		ReattachTimeout: 10 * time.Second,
 		MaxSessions:     loop.MaxSessionCount,
 		MemoryMiB:       16 << 10,
-		Public:          public.Settings{MaxListenerCount: public.DefaultMaxListenerCount},
 	}
 }
 

@@ -23,16 +23,16 @@ const (
 	keepaliveProbeCount = 10
 )
 
-// openListener binds endpoint, whose address need not be on an interface yet. Accepted sockets inherit the options.
-func openListener(endpoint netip.AddrPort, clientTimeout time.Duration, filter []unix.SockFilter) (*os.File, error) {
+// openListener returns a socket for a steeringTable, and its endpoint, which is a free loopback port. Accepted sockets inherit the options.
+func openListener(clientTimeout time.Duration, filter []unix.SockFilter) (*os.File, netip.AddrPort, error) {
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, fmt.Errorf("listen on %s: %w", endpoint, err)
+		return nil, netip.AddrPort{}, fmt.Errorf("open the public listener: %w", err)
 	}
 	keepaliveSeconds := max(1, int(clientTimeout.Seconds())/keepaliveProbeCount)
 	err = errors.Join(
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
-		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_FREEBIND, 1),
+		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_TRANSPARENT, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_NODELAY, 1),
 		clientleg.ConfigurePlainListener(descriptor),
 		// Keepalives take the place of heartbeats. The session decides when the client is lost.
@@ -40,20 +40,37 @@ func openListener(endpoint netip.AddrPort, clientTimeout time.Duration, filter [
 		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_KEEPIDLE, keepaliveSeconds),
 		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_KEEPINTVL, keepaliveSeconds),
 		attachFilter(descriptor, filter),
-		unix.Bind(descriptor, &unix.SockaddrInet4{Addr: endpoint.Addr().As4(), Port: int(endpoint.Port())}),
+		unix.Bind(descriptor, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}),
 	)
 	if err == nil {
 		err = unix.Listen(descriptor, listenBacklog)
 	}
+	var endpoint netip.AddrPort
+	if err == nil {
+		endpoint, err = getLocalEndpoint(descriptor)
+	}
 	if err != nil {
 		unix.Close(descriptor)
-		return nil, fmt.Errorf("listen on %s: %w", endpoint, err)
+		return nil, endpoint, fmt.Errorf("open the public listener: %w", err)
 	}
-	return os.NewFile(uintptr(descriptor), endpoint.String()), nil
+	return os.NewFile(uintptr(descriptor), endpoint.String()), endpoint, nil
+}
+
+func getLocalEndpoint(descriptor int) (netip.AddrPort, error) {
+	local, err := unix.Getsockname(descriptor)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	return convertSockaddr(local), nil
+}
+
+func convertSockaddr(address unix.Sockaddr) netip.AddrPort {
+	inet := address.(*unix.SockaddrInet4)
+	return netip.AddrPortFrom(netip.AddrFrom4(inet.Addr), uint16(inet.Port))
 }
 
 // acceptClients runs until listener is closed.
-func (server *Server) acceptClients(service *publishedService, listener *os.File) {
+func (server *Server) acceptClients(listener *os.File) {
 	raw, err := listener.SyscallConn()
 	var batch []*connection
 	for err == nil {
@@ -65,9 +82,7 @@ func (server *Server) acceptClients(service *publishedService, listener *os.File
 				if descriptor, peer, acceptErr = unix.Accept4(int(handle), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC); acceptErr != nil {
 					break
 				}
-				source := peer.(*unix.SockaddrInet4)
-				client := netip.AddrPortFrom(netip.AddrFrom4(source.Addr), uint16(source.Port))
-				if unlisted := server.serveClient(service, descriptor, client); unlisted != nil {
+				if unlisted := server.serveClient(descriptor, convertSockaddr(peer)); unlisted != nil {
 					batch = append(batch, unlisted)
 				}
 			}
@@ -99,8 +114,9 @@ type connection struct {
 
 // serveClient starts or refuses the session of a connection. It returns an admitted connection
 // that no backup has yet.
-func (server *Server) serveClient(service *publishedService, descriptor int, client netip.AddrPort) *connection {
-	t := newTuple(client.Addr().As4(), client.Port(), uint16(service.pool.Load().record.Publication.PublicPort))
+func (server *Server) serveClient(descriptor int, client netip.AddrPort) *connection {
+	local, _ := getLocalEndpoint(descriptor) // The zero value has no service.
+	service, t := server.findService(local), newTuple(client.Addr().As4(), client.Port(), local.Port())
 	isListed := server.replicator.takeHandshake(t)
 	switch admitted := server.admitClient(service, descriptor, client, t); {
 	case admitted == nil:
@@ -115,8 +131,11 @@ func (server *Server) serveClient(service *publishedService, descriptor int, cli
 	return nil
 }
 
-// admitClient returns nil for a refusal.
+// admitClient returns nil for a refusal. service is nil if it was unpublished during the handshake.
 func (server *Server) admitClient(service *publishedService, descriptor int, client netip.AddrPort, t tuple) *connection {
+	if service == nil {
+		return nil
+	}
 	p := service.pool.Load()
 	gateway, publication := server.config.Gateway, p.record.Publication
 	if !p.allowsSource(client.Addr()) {

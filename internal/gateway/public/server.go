@@ -1,15 +1,15 @@
 // Package public serves published services to unmodified clients.
 //
-// A Server listens on one port of its gateway's public address for each service. It replicates a
+// A Server accepts on one port of its gateway's public address for each service. It replicates a
 // SYN's 4-tuple to two other gateways before the kernel answers, chooses a backend and hands the socket
 // to an event loop. It is also the backup of other gateways: after a verdict it takes over the dead
 // gateway's address and resets its clients, which have no heartbeat to tell them.
 package public
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -29,7 +29,7 @@ import (
 
 const (
 	tickInterval = 50 * time.Millisecond
-	// reviewInterval is the period at which listeners and health checks are reviewed without a change.
+	// reviewInterval is the period at which ports and health checks are reviewed without a change.
 	reviewInterval = 250 * time.Millisecond
 )
 
@@ -83,14 +83,17 @@ type Server struct {
 	// reviewRequests has capacity one and is never closed.
 	reviewRequests chan struct{}
 
-	servicesMutex sync.Mutex
-	services      map[uint16]*publishedService
-	listenerCount int
-	// closedPorts holds the ports whose listeners have closed since the last review.
-	closedPorts map[uint16]bool
-	// isBypassed is set while the listeners accept every SYN, which lasts until bypassEnd.
+	// These belong to Run.
+	listener          *portListener
+	hasListenerFailed bool
+	// isBypassed is set while the listener accepts every SYN, which lasts until bypassEnd.
 	isBypassed bool
 	bypassEnd  time.Duration
+
+	servicesMutex sync.Mutex
+	services      map[uint16]*publishedService
+	// changedPorts holds the ports of the records since the last review, and whether each is published.
+	changedPorts map[uint16]bool
 
 	protectedMutex sync.Mutex
 	protected      map[model.IncarnationID]*protectedGateway
@@ -98,10 +101,6 @@ type Server struct {
 
 type publishedService struct {
 	pool atomic.Pointer[pool]
-	// listener is nil while the gateway is unavailable, so that the kernel answers a SYN with RST.
-	listener  *os.File
-	closedAt  time.Duration
-	hasWarned bool
 }
 
 // NewServer returns a Server, on which the caller must call Run. It fails without the capabilities for a takeover.
@@ -109,8 +108,9 @@ func NewServer(config Config) (*Server, error) {
 	server := &Server{
 		config: config, address: netip.MustParseAddr(config.Settings.Address),
 		services: map[uint16]*publishedService{}, reviewRequests: make(chan struct{}, 1), protected: map[model.IncarnationID]*protectedGateway{},
-		closedPorts: map[uint16]bool{}, health: newHealthMonitor(model.IncarnationID(config.Registration.Incarnation), config.GetTime),
+		changedPorts: map[uint16]bool{}, health: newHealthMonitor(model.IncarnationID(config.Registration.Incarnation), config.GetTime),
 	}
+	server.listener = newPortListener(server.address, config.GetTime)
 	server.replicator.config, server.replicator.log.connections = &server.config, map[tuple]int{}
 	server.keeper = addressKeeper{interfaceName: config.Settings.Interface, ownAddress: server.address, owner: newOwnerID(model.IncarnationID(config.Registration.Incarnation))}
 	server.claim.isComplete.Store(config.Settings.Interface == "")
@@ -133,7 +133,7 @@ func NewServer(config Config) (*Server, error) {
 	return server, nil
 }
 
-// GetPorts returns the bitmap of the ports that have a listener. The caller must not modify it.
+// GetPorts returns the bitmap of the open ports. The caller must not modify it.
 func (server *Server) GetPorts() []byte { return *server.ports.Load() }
 
 // ApplyPublication takes a record of the feed. Open sessions are not affected.
@@ -151,8 +151,8 @@ func (server *Server) updateService(record *ovgatev1.PublicationRecord) (*publis
 	if service == nil {
 		service = &publishedService{}
 	}
-	if record.Deleted || port == 0 {
-		server.closeListener(port, service)
+	server.changedPorts[port] = !record.Deleted && port != 0
+	if !server.changedPorts[port] {
 		delete(server.services, port)
 		return service, nil
 	}
@@ -161,7 +161,17 @@ func (server *Server) updateService(record *ovgatev1.PublicationRecord) (*publis
 	return service, service.pool.Load()
 }
 
-// RequestReview makes Run open or close the listeners before its next periodic review.
+// findService returns the service that is published at endpoint, or nil.
+func (server *Server) findService(endpoint netip.AddrPort) *publishedService {
+	if endpoint.Addr() != server.address {
+		return nil
+	}
+	server.servicesMutex.Lock()
+	defer server.servicesMutex.Unlock()
+	return server.services[endpoint.Port()]
+}
+
+// RequestReview makes Run open or close the ports before its next periodic review.
 func (server *Server) RequestReview() {
 	select {
 	case server.reviewRequests <- struct{}{}:
@@ -215,51 +225,46 @@ func (server *Server) runHealthChecks(ctx context.Context) {
 	}
 }
 
-// reviewServices opens or closes the listeners.
+// reviewServices opens or closes the ports. While isAvailable stays the same, its work follows the changed records.
 func (server *Server) reviewServices(ctx context.Context, isAvailable bool) {
-	server.servicesMutex.Lock()
-	defer server.servicesMutex.Unlock()
 	server.reviewBypass(server.config.GetTime())
-	var ports []byte
-	for port, service := range server.services {
-		if !isAvailable {
-			server.closeListener(port, service)
-		} else if service.listener == nil {
-			server.startListener(port, service)
-		}
-		if service.listener == nil {
-			continue
-		}
-		ports = append(ports, make([]byte, max(0, int(port/8)+1-len(ports)))...)
-		ports[port/8] |= 1 << (port % 8)
+	var err error
+	if isAvailable {
+		err = server.updatePorts()
+	}
+	if err != nil && !server.hasListenerFailed {
+		slog.Error("published services not served", "error", err)
+	}
+	if server.hasListenerFailed = err != nil; !isAvailable || err != nil {
+		server.listener.close()
 	}
 	server.resetAbortedHandshakes(ctx)
-	if !slices.Equal(*server.ports.Swap(&ports), ports) {
+	if ports := server.listener.getBitmap(); !bytes.Equal(server.GetPorts(), ports) {
+		server.ports.Store(new(slices.Clone(ports)))
 		server.config.OnPortsChanged()
 	}
 }
 
-func (server *Server) startListener(port uint16, service *publishedService) {
-	var listener *os.File
-	var err error
-	if limit := server.config.Settings.MaxListenerCount; server.listenerCount >= limit {
-		err = fmt.Errorf("all %d descriptors of public-listeners are in use", limit)
-	} else if listener, err = openListener(netip.AddrPortFrom(server.address, port), server.config.ClientTimeout, getListenerFilter(server.isBypassed)); err == nil {
-		service.listener = listener
-		server.listenerCount++
-		server.workers.Go(func() { server.acceptClients(service, listener) })
+func (server *Server) updatePorts() error {
+	wasClosed := server.listener.socket == nil
+	if wasClosed {
+		if err := server.listener.open(getSteeringTableName(server.address), server.config.ClientTimeout, getListenerFilter(server.isBypassed)); err != nil {
+			return err
+		}
+		socket := server.listener.socket
+		server.workers.Go(func() { server.acceptClients(socket) })
 	}
-	if err != nil && !service.hasWarned {
-		slog.Warn("published service not served", "port", port, "error", err)
-	}
-	service.hasWarned = err != nil
+	return server.listener.updatePorts(server.takeChangedPorts(wasClosed))
 }
 
-func (server *Server) closeListener(port uint16, service *publishedService) {
-	if service.listener != nil {
-		service.listener.Close()
-		service.listener, service.closedAt = nil, server.config.GetTime()
-		server.listenerCount--
-		server.closedPorts[port] = true
+func (server *Server) takeChangedPorts(includesAll bool) (changes map[uint16]bool) {
+	server.servicesMutex.Lock()
+	defer server.servicesMutex.Unlock()
+	changes, server.changedPorts = server.changedPorts, map[uint16]bool{}
+	if includesAll {
+		for port := range server.services {
+			changes[port] = true
+		}
 	}
+	return changes
 }

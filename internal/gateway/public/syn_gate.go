@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net/netip"
 	"os"
 	"slices"
 	"time"
@@ -17,7 +18,7 @@ import (
 	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
 
-// The SYN gate keeps a client from completing a handshake before a backup can reset it. A listener's
+// The SYN gate keeps a client from completing a handshake before a backup can reset it. The listener's
 // filter drops each SYN, and a raw socket receives a copy. Once a backup has confirmed the 4-tuple,
 // the gateway sends the SYN to itself with releaseMarker, which the filter accepts. A frozen or lost
 // gateway therefore completes no handshake that is on no list (journal/syn-gate.md).
@@ -34,8 +35,6 @@ const (
 	maxBacklogSYNCount = 1 << 14
 	// floodBypassDuration is how long a SYN flood leaves all SYNs to the kernel and its SYN cookies.
 	floodBypassDuration = 2 * handshakeGenerationDuration
-	// closedListenerGracePeriod lets a SYN that was dropped just before its listener closed get a RST.
-	closedListenerGracePeriod = time.Second
 
 	dropPacket, acceptPacket = 0, math.MaxUint32
 )
@@ -136,12 +135,9 @@ func (server *Server) captureSYNs() {
 // selectServedSYNs removes the SYNs for other ports, which the kernel has answered.
 func (server *Server) selectServedSYNs(syns []heldSYN) []heldSYN {
 	now := server.config.GetTime()
-	server.servicesMutex.Lock()
-	defer server.servicesMutex.Unlock()
 	return slices.DeleteFunc(syns, func(syn heldSYN) bool {
 		_, _, port := syn.tuple.getParts()
-		service := server.services[port]
-		return service == nil || service.listener == nil && now >= service.closedAt+closedListenerGracePeriod
+		return !server.listener.isGated(port, now)
 	})
 }
 
@@ -164,9 +160,7 @@ func (server *Server) refuseExcessSYNs(syns []heldSYN, limiter *rate.Limiter) []
 
 // getPortTenant returns the tenant of the service on a public port, or "".
 func (server *Server) getPortTenant(port uint16) string {
-	server.servicesMutex.Lock()
-	defer server.servicesMutex.Unlock()
-	if service := server.services[port]; service != nil {
+	if service := server.findService(netip.AddrPortFrom(server.address, port)); service != nil {
 		return service.pool.Load().record.Tenant
 	}
 	return ""
@@ -176,7 +170,7 @@ func (server *Server) releaseSYN(syn heldSYN) {
 	sendPacket(server.synSocket, syn.data, server.address.As4())
 }
 
-// reviewBypass starts or ends the bypass of the gate. The caller holds servicesMutex.
+// reviewBypass starts or ends the bypass of the gate.
 func (server *Server) reviewBypass(now time.Duration) {
 	wasBypassed := server.isBypassed
 	if server.isFlooded.Swap(false) && !wasBypassed {
@@ -189,14 +183,11 @@ func (server *Server) reviewBypass(now time.Duration) {
 		return
 	}
 	server.isBypassed = isBypassed
-	// The raw socket captures before the first listener drops, and until the last one accepts.
-	problems := []error{replaceFilter(server.synSocket, getCaptureFilter(false))}
-	for _, service := range server.services {
-		if service.listener != nil {
-			problems = append(problems, replaceFilter(service.listener, getListenerFilter(isBypassed)))
-		}
+	// The raw socket captures before the listener drops, and until it accepts.
+	err := replaceFilter(server.synSocket, getCaptureFilter(false))
+	if socket := server.listener.socket; socket != nil {
+		err = errors.Join(err, replaceFilter(socket, getListenerFilter(isBypassed)))
 	}
-	err := errors.Join(problems...)
 	if err == nil {
 		err = replaceFilter(server.synSocket, getCaptureFilter(isBypassed))
 	}
