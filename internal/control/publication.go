@@ -30,8 +30,8 @@ type PublicationConfig struct {
 	TenantPortLimit  int           `yaml:"tenant-public-ports"`
 }
 
-// The ports end below Linux's ephemeral range.
-var defaultPublicationConfig = PublicationConfig{DNSListen: "0.0.0.0:53", PublicPorts: "20000-32767", PublicQuarantine: 7 * 24 * time.Hour, TenantPortLimit: 256}
+// The ports hold 20,000 services and more than as many in quarantine.
+var defaultPublicationConfig = PublicationConfig{DNSListen: "0.0.0.0:53", PublicPorts: "20000-65535", PublicQuarantine: 7 * 24 * time.Hour, TenantPortLimit: 256}
 
 func (config *PublicationConfig) addPublicationFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.DNSZone, "dns-zone", config.DNSZone, "DNS `zone` of published services, which are named SERVICE.TENANT.ZONE (default: publishing is off)")

@@ -99,3 +99,17 @@ func TestExpiredUsesOfTwoGatewaysUnpublishNoServiceOfAnOlderVersion(t *testing.T
 		}
 	}
 }
+
+func TestEphemeralPortsAreAssignedLast(t *testing.T) {
+	transaction := newTenantTransaction(t, "10.0.0.0/24")
+	policy := PublicationPolicy{Zone: "example.com", FirstPort: firstEphemeralPort - 2, LastPort: 65535, TenantPortLimit: 3}
+	for index, name := range []string{"first", "second", "third"} {
+		_, err := transaction.CreateService("red", &ovgatev1.Service{Name: name, Overlay: "net", Port: 80})
+		requireCode(t, "create service", err, success)
+		service, err := transaction.PublishService("red", name, nil, policy)
+		requireCode(t, "publish", err, success)
+		if port := service.Publication.PublicPort; (port >= firstEphemeralPort) != (index == 2) {
+			t.Errorf("service %s has port %d, expected only the third to have an ephemeral one", name, port)
+		}
+	}
+}

@@ -179,7 +179,7 @@ func (state *State) updateIndexes(entry Entry, add bool) {
 		state.servicesByName.updateName(body.Service.Tenant, body.Service.Name, body.Service, add)
 		state.publications.updateService(body.Service, add)
 	case *ovgatev1.Record_ReleasedPort:
-		updateIndex(state.publications.released, body.ReleasedPort.Port, body.ReleasedPort, add)
+		state.publications.updateReleasedPort(body.ReleasedPort, add)
 	case *ovgatev1.Record_Node:
 		nodes := state.Hosts
 		if body.Node.Registration.GetRole() == ovgatev1.Role_ROLE_CONTROL {
