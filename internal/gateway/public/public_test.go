@@ -1,6 +1,7 @@
 package public
 
 import (
+	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
@@ -196,4 +197,26 @@ func TestTakeoverWaitsForAbsentClients(t *testing.T) {
 	if protected.isTakeoverComplete(time.Minute, clientTimeout) || !protected.isTakeoverComplete(time.Hour, clientTimeout) {
 		t.Error("a takeover without clients does not last for the client timeout")
 	}
+}
+
+func TestOneBackupIsInTheOwnZoneAndOneIsNot(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const zoneCount, gatewayCount = 3, 9
+		ids := rapid.SliceOfNDistinct(rapid.Uint64(), gatewayCount, gatewayCount, rapid.ID).Draw(t, "incarnations")
+		var peers []*mesh.Peer
+		zones := map[model.IncarnationID]string{}
+		for index, id := range ids {
+			registration := &ovgatev1.Registration{Incarnation: id, Name: fmt.Sprint("gateway-", index), Zone: fmt.Sprint("zone-", index%zoneCount)}
+			peers = append(peers, &mesh.Peer{Incarnation: model.IncarnationID(id), Name: registration.Name, Registration: registration})
+			zones[model.IncarnationID(id)] = registration.Zone
+		}
+		self, candidates := peers[0].Registration, peers[1:]
+		selected := rankBackups(self, candidates, []model.IncarnationID{peers[1].Incarnation, peers[2].Incarnation})
+		if zones[selected[0]] != self.Zone || zones[selected[1]] == self.Zone {
+			t.Fatalf("the backups are in %s and %s, expected only the first in %s", zones[selected[0]], zones[selected[1]], self.Zone)
+		}
+		if repeated := rankBackups(self, candidates, selected); !slices.Equal(repeated, selected) {
+			t.Fatalf("backups %v changed to %v without a cause", selected, repeated)
+		}
+	})
 }

@@ -185,31 +185,39 @@ func (r *replicator) reviewUnresponsive(now time.Duration) {
 	}
 }
 
-// selectBackups chooses among the peers that are heard and not unresponsive: those of other nodes first, then
-// the present backups, then in an order that differs between gateways. It prefers two nodes to two processes
-// of one. Another backup stays until one of those replaces it, since it may still receive the updates.
+// rankBackups returns the best backupCount of candidates, which it reorders. Each is, by priority, on another node than self,
+// on another node than the earlier one, in the preferred zone, and one of present. The remaining order differs between gateways.
+// The first prefers the zone of self, in case each zone has its own Ethernet segment. The second prefers
+// another zone, in case one segment spans the zones and a whole zone is lost.
+func rankBackups(self *ovgatev1.Registration, candidates []*mesh.Peer, present []model.IncarnationID) (selected []model.IncarnationID) {
+	usedNames, prefersOwnZone := []string{self.Name}, true
+	getRank := func(peer *mesh.Peer) uint64 {
+		rank := (uint64(peer.Incarnation) ^ self.Incarnation) >> 4
+		isOwnZone := peer.Registration.Zone == self.Zone
+		for bit, isWorse := range []bool{!slices.Contains(present, peer.Incarnation), isOwnZone != prefersOwnZone, slices.Contains(usedNames, peer.Name), peer.Name == self.Name} {
+			if isWorse {
+				rank |= 1 << (60 + bit)
+			}
+		}
+		return rank
+	}
+	for ; len(selected) < backupCount && len(candidates) > 0; candidates = candidates[1:] {
+		slices.SortFunc(candidates, func(a, b *mesh.Peer) int { return cmp.Compare(getRank(a), getRank(b)) })
+		selected, usedNames, prefersOwnZone = append(selected, candidates[0].Incarnation), append(usedNames, candidates[0].Name), false
+	}
+	return selected
+}
+
+// selectBackups applies rankBackups to the peers that are heard and not unresponsive. Another backup
+// stays until one of those replaces it, since it may still receive the updates.
 // It reports whether new connections can expect a confirmation.
 func (r *replicator) selectBackups(peers []*mesh.Peer) (canConfirm bool) {
-	self := r.config.Registration
 	heard := slices.DeleteFunc(slices.Clone(peers), func(peer *mesh.Peer) bool { return !r.config.Mesh.IsHeard(peer) })
 	r.updateLog(func(now time.Duration) {
 		r.reviewUnresponsive(now)
 		heard = slices.DeleteFunc(heard, func(peer *mesh.Peer) bool { return r.unresponsive[peer.Incarnation] })
-		present, usedNames := r.log.listBackups(), []string{self.Name}
-		getRank := func(peer *mesh.Peer) uint64 {
-			rank := (uint64(peer.Incarnation) ^ self.Incarnation) >> 3
-			for bit, isWorse := range []bool{!slices.Contains(present, peer.Incarnation), slices.Contains(usedNames, peer.Name), peer.Name == self.Name} {
-				if isWorse {
-					rank |= 1 << (61 + bit)
-				}
-			}
-			return rank
-		}
-		var selected []model.IncarnationID
-		for ; len(selected) < backupCount && len(heard) > 0; heard = heard[1:] {
-			slices.SortFunc(heard, func(a, b *mesh.Peer) int { return cmp.Compare(getRank(a), getRank(b)) })
-			selected, usedNames = append(selected, heard[0].Incarnation), append(usedNames, heard[0].Name)
-		}
+		present := r.log.listBackups()
+		selected := rankBackups(r.config.Registration, heard, present)
 		hasBackup := slices.ContainsFunc(r.log.backups, func(backup *backupStream) bool {
 			return backup.hasAnswered && slices.Contains(selected, backup.peer)
 		})
