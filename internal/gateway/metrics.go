@@ -17,6 +17,7 @@ type metrics struct {
 	reattachments    *prometheus.CounterVec
 	transfers        *prometheus.CounterVec
 	synFloods        prometheus.Counter
+	healthChecks     prometheus.Counter
 	resumptions      prometheus.Counter
 	loopDelay        prometheus.Histogram
 }
@@ -62,6 +63,7 @@ func newMetrics(registerer prometheus.Registerer, current *atomic.Pointer[incarn
 		closes:        closes,
 		reattachments: reattachments,
 		transfers:     transfers,
+		healthChecks:  factory.NewCounter(newCounterOptions("health_checks", "Health checks of published services' backends that this process has started.")),
 		synFloods:     factory.NewCounter(newCounterOptions("syn_floods", "Periods of 20 s in which a SYN flood made public connections complete their handshake before replication.")),
 		resumptions:   factory.NewCounter(newCounterOptions("resumed_handshakes", "Client connections that resumed a TLS session of a lost gateway.")),
 		loopDelay: factory.NewHistogram(prometheus.HistogramOpts{

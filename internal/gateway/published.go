@@ -102,6 +102,7 @@ func (inc *incarnation) ReleasePublicSession(tenant string) { inc.gate.releaseSe
 
 // CheckHealth implements public.Gateway.
 func (inc *incarnation) CheckHealth(request loop.Request) {
+	inc.metrics.healthChecks.Inc()
 	inc.loops[request.ID%uint64(len(inc.loops))].CheckHealth(request)
 }
 
