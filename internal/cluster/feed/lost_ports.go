@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
 
@@ -33,9 +31,9 @@ func (holder portHolder) getUse(confirmedAt time.Time) *ovgatev1.ReleasedPort {
 	if !holder.isPublished {
 		return holder.use
 	}
-	use := proto.CloneOf(holder.use)
-	use.LastUseUnixMs = confirmedAt.UnixMilli()
-	return use
+	// Each new publication copies every use, and proto.Clone took a tenth of a gateway's time during bulk publishing.
+	use := holder.use
+	return &ovgatev1.ReleasedPort{Port: use.Port, Tenant: use.Tenant, Service: use.Service, Lost: use.Lost, LastUseUnixMs: confirmedAt.UnixMilli()}
 }
 
 // portTracker is owned by Subscription.Run, except for lost.
