@@ -15,3 +15,5 @@ The registration is a stored record, so the check is in the publication's transa
 The limit is not the only cause: another program may have the port, or no gateway a public address. So the call then waits until one ready gateway reports the port. One call took 37 ms on loopback. Waiting for all gateways would let one with a dead public link fail every publication; `status` names that gateway instead.
 
 After a timeout, the publication stays stored and the error says so. Undoing it would also undo a narrower `--allow`, and the gateway may only be late.
+
+The limit has since been [removed](shared-listener.md). The wait remains.

@@ -75,7 +75,7 @@ func exchangePublishedEcho(nameServer Node, publication *ovgatev1.Publication) e
 }
 
 func (fleet *Fleet) countFailedEchoes(publications []*ovgatev1.Publication) float64 {
-	const clientCount = 4
+	const clientCount = 64
 	var failureCount atomic.Int64
 	var clients errgroup.Group
 	clients.SetLimit(clientCount)

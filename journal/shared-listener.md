@@ -1,0 +1,52 @@
+# One listener for all published services
+
+**Problem.** A listener for each service and gateway limited the fleet to 1,024 services, and the goal is 20,000. With a limit of 20,000 descriptors, no setting could reach that. Each change to a publication, and a timer four times a second, also visited every service under the lock that SYNs need. [publication-limit.md](publication-limit.md) had made the limit an honest refusal; this removes it, with its field in the registration, which no release had.
+
+| Option | Verdict |
+| --- | --- |
+| Derive the limit from `RLIMIT_NOFILE` | Not built. It suffices with the packaged unit's 1,048,576 descriptors, and needs nothing of the kernel. But it keeps a goroutine and a socket for each service, and a limit that differs between machines. It is the alternative if nftables proves unacceptable. |
+| Assign each service to a few gateways | Not built. Existing services would lose addresses that clients have cached, one service could use only those gateways, and three gateways would still need every port. |
+| Open a listener at a port's first SYN | Impossible without a firewall rule: the kernel's RST precedes the raw socket's copy. |
+| A BPF `sk_lookup` program | Not built. It is the kernel's tool for this, and costs established connections nothing. It needs `CAP_BPF`, which existing units lack, and a new library. |
+| nftables `redirect` | Not built. It needs connection tracking for every client, and changes the port that the firewall and the SYN gate see. |
+| **nftables `tproxy` with a set of ports** | Chosen. It needs only `CAP_NET_ADMIN`, and leaves packets unchanged, so the SYN gate, the tuples and the takeover are as before. |
+
+**The table has an owner.** With `NFT_TABLE_F_OWNER`, it ends with the process, and `nft flush ruleset` skips it. Its name contains the address, so a second process cannot serve that address on the same machine, as `bind` ensured before. The library sends no table flags, so that one message is encoded here.
+
+**Steering would take another program's port** without an error. So the gateway binds each port once before it opens it, and tries an occupied one again at each review.
+
+**The set's key includes the address.** For a 2-byte key the kernel chooses a bitmap, whose insertion searches a list. That is from memory of the source, and was not measured.
+
+**An unpublished port's handshakes** now outlive the port, because the listener stays. They are accepted, find no service, and get a RST. A gateway that becomes unavailable closes the listener and the table, as it closed all listeners before.
+
+**Ports.** The default range is now 20000-65535, or 45,536 ports. Those above 32767 are assigned last, since a firewall may have the old range. A port still identifies its service on every address, so the quarantine is unchanged. Pairs of address and port would multiply the range, but only together with the assignment of services to gateways. A port for server names is one more element of the set; `serveClient` would then find the service by name instead of by `findService`.
+
+**Costs.** Gateways need Linux 5.13 and `nft_tproxy`, and refuse to start with a public address otherwise. All services share one accept queue and one SYN queue, so a flood that bypasses the gate gives every service SYN cookies. Each packet that the machine receives passes one more hook, and each accept has one more system call; neither was measured alone. Accepted sockets inherit `IP_TRANSPARENT`, so a frozen gateway's kernel can still send keepalives after its address has expired.
+
+## Backups and zones
+
+A backup can take an address only on the same Ethernet segment, and no record names the segment. Preferring the own zone would lose both backups with a zone; ignoring zones could leave both on another segment. So the first backup is in the gateway's zone, and the second in another. A later backup already takes the address when it sees no announcement. Fleets with a segment for each zone were not tested, and the documentation still requires one segment.
+
+## Measurements
+
+`bench --fleet published_services`: 20,000 services with two backends each, on 2,000 guests of 120 hosts, with the default interval. Two runs on four cores of a machine whose load average was 30 to 150, so the times and CPU figures are rough. The old version cannot serve this size, and was not run beside it.
+
+| Figure | 3 gateways | 9 gateways |
+| --- | --- | --- |
+| Checks for each backend and interval (before: one for each gateway) | 0.99; 0.95 | 0.99; 0.94 |
+| Cores of one gateway | 0.30; 0.32 | 0.18; 0.18 |
+| Cores of all hosts and guests | 1.11; 1.14 | 1.54; 1.42 |
+
+Every publication succeeded, in 129 and 145 s for all, with 64 calls at a time. A gateway then had 41 to 49 descriptors and 116 to 178 MiB, and its table had 20,000 ports. Six more gateways were ready after 3.0 and 3.7 s.
+
+**Neither run finished its last phase**, an echo through each service. Four clients made only about 46 a second, and a separate probe with 64 did not finish in 75 s. About 1,700 sessions had been logged when they were last counted. In eight samples, DNS took at most 4 ms and the handshake 11 ms, but the first echo took 118 to 961 ms. Without health checks, the test with 1,100 services takes under 5 s in all. The suspect is the three host processes, which answer 8,000 checks a second, started in bursts four times a second, on contended cores. That is not proven: repeat the run on an idle machine first, and if the delay stays, spread the checks' starts.
+
+**What still follows the fleet's size.** Each gateway holds every service's record. Each batch of new publications also rewrites all of `public-ports.json`, which took 35% of a gateway's samples during the bulk publishing. The copy no longer uses reflection; the gain was not measured. Saving less often would lengthen the time in which a rollback can lose a port's use, so an append-only file is the next step.
+
+## For a tester
+
+- A host firewall with `ct state invalid drop`, reverse-path filtering, destination NAT to the public address, or another `tproxy` rule. A reload of firewalld or `nftables.service` while the gateway runs.
+- The packaged unit, as user `ovgate`, on a machine that has not yet loaded `nft_tproxy`.
+- A frozen gateway and its successor with one address on one machine, and the same with a successor of 19bcf43, which cannot see the table.
+- A SYN flood on one service, while another tenant's clients connect.
+- Tests that start a cluster with `--publish` outside a namespace now create tables in the machine's own. They match only the cluster's loopback addresses, and end with the gateways.
