@@ -29,17 +29,17 @@ A backup can take an address only on the same Ethernet segment, and no record na
 
 ## Measurements
 
-`bench --fleet published_services`: 20,000 services with two backends each, on 2,000 guests of 120 hosts, with the default interval. Two runs on four cores of a machine whose load average was 30 to 150, so the times and CPU figures are rough. The old version cannot serve this size, and was not run beside it.
+`bench --fleet published_services`: 20,000 services with two backends each, on 2,000 guests of 120 hosts, with the default interval. Three runs on four cores of a machine whose load average was 30 to 150, so the times and CPU figures are rough. The third shared its cores with tests, which saturated them. The old version cannot serve this size, and was not run beside it.
 
 | Figure | 3 gateways | 9 gateways |
 | --- | --- | --- |
-| Checks for each backend and interval (before: one for each gateway) | 0.99; 0.95 | 0.99; 0.94 |
-| Cores of one gateway | 0.30; 0.32 | 0.18; 0.18 |
-| Cores of all hosts and guests | 1.11; 1.14 | 1.54; 1.42 |
+| Checks for each backend and interval (before: one for each gateway) | 0.99; 0.95; 0.98 | 0.99; 0.94; 0.97 |
+| Cores of one gateway | 0.30; 0.32; 0.40 | 0.18; 0.18; 0.21 |
+| Cores of all hosts and guests | 1.11; 1.14; 1.32 | 1.54; 1.42; 1.30 |
 
-Every publication succeeded, in 129 and 145 s for all, with 64 calls at a time. A gateway then had 41 to 49 descriptors and 116 to 178 MiB, and its table had 20,000 ports. Six more gateways were ready after 3.0 and 3.7 s.
+Every publication succeeded, in 129, 145 and 223 s for all, with 64 calls at a time. A gateway then had 41 to 49 descriptors and 116 to 178 MiB, and its table had 20,000 ports. Six more gateways were ready after 3.0 to 3.8 s.
 
-**Neither run finished its last phase**, an echo through each service. Four clients made only about 46 a second, and a separate probe with 64 did not finish in 75 s. About 1,700 sessions had been logged when they were last counted. In eight samples, DNS took at most 4 ms and the handshake 11 ms, but the first echo took 118 to 961 ms. Without health checks, the test with 1,100 services takes under 5 s in all. The suspect is the three host processes, which answer 8,000 checks a second, started in bursts four times a second, on contended cores. That is not proven: repeat the run on an idle machine first, and if the delay stays, spread the checks' starts.
+The last phase is an echo through each service. In the third run, with 64 clients, all 20,000 were correct, within about 75 s. **The first two were stopped before its end.** Four clients made only about 46 a second, and a separate probe with 64 did not finish in 75 s. In eight samples, DNS took at most 4 ms and the handshake 11 ms, but the first echo took 118 to 961 ms. Without health checks, the test with 1,100 services takes under 5 s in all. The suspect is the three host processes, which answer 8,000 checks a second, started in bursts four times a second, on contended cores. That is not proven: repeat the run on an idle machine first, and if the delay stays, spread the checks' starts.
 
 **What still follows the fleet's size.** Each gateway holds every service's record. Each batch of new publications also rewrites all of `public-ports.json`, which took 35% of a gateway's samples during the bulk publishing. The copy no longer uses reflection; the gain was not measured. Saving less often would lengthen the time in which a rollback can lose a port's use, so an append-only file is the next step.
 
