@@ -16,4 +16,4 @@ The limit is not the only cause: another program may have the port, or no gatewa
 
 After a timeout, the publication stays stored and the error says so. Undoing it would also undo a narrower `--allow`, and the gateway may only be late.
 
-The limit has since been [removed](shared-listener.md). The wait remains.
+The default limit now [follows the descriptor limit](shared-listener.md).

@@ -1,27 +1,23 @@
-# One listener for all published services
+# Listeners for 20,000 published services
 
-**Problem.** A listener for each service and gateway limited the fleet to 1,024 services, and the goal is 20,000. With a limit of 20,000 descriptors, no setting could reach that. Each change to a publication, and a timer four times a second, also visited every service under the lock that SYNs need. [publication-limit.md](publication-limit.md) had made the limit an honest refusal; this removes it, with its field in the registration, which no release had.
+**Problem.** A listener for each service and gateway limited the fleet to 1,024 services, and the goal is 20,000. With a limit of 20,000 descriptors, no setting could reach that. Each change to a publication, and a timer four times a second, also visited every service under the lock that SYNs need. [publication-limit.md](publication-limit.md) had made the limit an honest refusal.
 
 | Option | Verdict |
 | --- | --- |
-| Derive the limit from `RLIMIT_NOFILE` | Not built. It suffices with the packaged unit's 1,048,576 descriptors, and needs nothing of the kernel. But it keeps a goroutine and a socket for each service, and a limit that differs between machines. It is the alternative if nftables proves unacceptable. |
+| **One listener for each port, with a limit that follows `RLIMIT_NOFILE`** | Chosen. It suffices with the packaged unit's 1,048,576 descriptors, and needs nothing of the kernel. The limit differs between machines, so the refusal stays. |
 | Assign each service to a few gateways | Not built. Existing services would lose addresses that clients have cached, one service could use only those gateways, and three gateways would still need every port. |
 | Open a listener at a port's first SYN | Impossible without a firewall rule: the kernel's RST precedes the raw socket's copy. |
 | A BPF `sk_lookup` program | Not built. It is the kernel's tool for this, and costs established connections nothing. It needs `CAP_BPF`, which existing units lack, and a new library. |
 | nftables `redirect` | Not built. It needs connection tracking for every client, and changes the port that the firewall and the SYN gate see. |
-| **nftables `tproxy` with a set of ports** | Chosen. It needs only `CAP_NET_ADMIN`, and leaves packets unchanged, so the SYN gate, the tuples and the takeover are as before. |
+| nftables `tproxy` with a set of ports | Built, in the commit "Accept all published services on one listener", and replaced. |
 
-**The table has an owner.** With `NFT_TABLE_F_OWNER`, it ends with the process, and `nft flush ruleset` skips it. Its name contains the address, so a second process cannot serve that address on the same machine, as `bind` ensured before. The library sends no table flags, so that one message is encoded here.
+**Why `tproxy` was replaced.** It worked: one socket served 20,000 ports, from a table that ended with its process. But a gateway then refused to start without Linux 5.13 and `nft_tproxy`, which breaks deployments that run today. It changed the machine's ruleset, also in every test with a public address. All tenants shared one accept queue, so one tenant's flood filled it for the others. Steering also takes another program's port without an error, so each port had to be bound once anyway. What it saved was descriptors, of which the packaged unit has plenty.
 
-**Steering would take another program's port** without an error. So the gateway binds each port once before it opens it, and tries an occupied one again at each review.
+**The listeners share one epoll instance and one goroutine.** It is level-triggered, so ports with clients take turns. A review handles only the changed records, and the ports that could not be opened. It opens at most 256 listeners, because the same goroutine selects the backups. Only a change of the gateway's availability and the start or end of a SYN flood visit every listener.
 
-**The set's key includes the address.** For a 2-byte key the kernel chooses a bitmap, whose insertion searches a list. That is from memory of the source, and was not measured.
+**The reservation is static:** a sixteenth of the descriptor limit, at least the former 1,024, and at most half. Taking descriptors from the sessions as ports open would make a gateway's capacity fall below its open sessions.
 
-**An unpublished port's handshakes** now outlive the port, because the listener stays. They are accepted, find no service, and get a RST. A gateway that becomes unavailable closes the listener and the table, as it closed all listeners before.
-
-**Ports.** The default range is now 20000-65535, or 45,536 ports. Those above 32767 are assigned last, since a firewall may have the old range. A port still identifies its service on every address, so the quarantine is unchanged. Pairs of address and port would multiply the range, but only together with the assignment of services to gateways. A port for server names is one more element of the set; `serveClient` would then find the service by name instead of by `findService`.
-
-**Costs.** Gateways need Linux 5.13 and `nft_tproxy`, and refuse to start with a public address otherwise. All services share one accept queue and one SYN queue, so a flood that bypasses the gate gives every service SYN cookies. Each packet that the machine receives passes one more hook, and each accept has one more system call; neither was measured alone. Accepted sockets inherit `IP_TRANSPARENT`, so a frozen gateway's kernel can still send keepalives after its address has expired.
+**Ports.** The default range is now 20000-65535, or 45,536 ports. Those above 32767 are assigned last, since a firewall may have the old range. A port still identifies its service on every address, so the quarantine is unchanged. Pairs of address and port would multiply the range, but only together with the assignment of services to gateways.
 
 ## Backups and zones
 
@@ -29,7 +25,7 @@ A backup can take an address only on the same Ethernet segment, and no record na
 
 ## Measurements
 
-`bench --fleet published_services`: 20,000 services with two backends each, on 2,000 guests of 120 hosts, with the default interval. Three runs on four cores of a machine whose load average was 30 to 150, so the times and CPU figures are rough. The third shared its cores with tests, which saturated them. The old version cannot serve this size, and was not run beside it.
+These are of the `tproxy` version. `bench --fleet published_services`: 20,000 services with two backends each, on 2,000 guests of 120 hosts, with the default interval. Three runs on four cores of a machine whose load average was 30 to 150, so the times and CPU figures are rough. The third shared its cores with tests, which saturated them. The old version cannot serve this size, and was not run beside it.
 
 | Figure | 3 gateways | 9 gateways |
 | --- | --- | --- |
@@ -45,8 +41,5 @@ The last phase is an echo through each service. In the third run, with 64 client
 
 ## For a tester
 
-- A host firewall with `ct state invalid drop`, reverse-path filtering, destination NAT to the public address, or another `tproxy` rule. A reload of firewalld or `nftables.service` while the gateway runs.
-- The packaged unit, as user `ovgate`, on a machine that has not yet loaded `nft_tproxy`.
-- A frozen gateway and its successor with one address on one machine, and the same with a successor of 19bcf43, which cannot see the table.
 - A SYN flood on one service, while another tenant's clients connect.
-- Tests that start a cluster with `--publish` outside a namespace now create tables in the machine's own. They match only the cluster's loopback addresses, and end with the gateways.
+- A drain and an undrain with tens of thousands of ports, beside open sessions.

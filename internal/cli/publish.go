@@ -40,7 +40,7 @@ func (app *application) newPublishCommand() *cobra.Command {
 	flags.Uint32Var(&publication.PublicPort, "public-port", 0, "the public `PORT` (default: the present one, or a free one)")
 	flags.StringSliceVar(&publication.AllowedSources, "allow", nil, "accept only clients in this `PREFIX`; may be repeated (default: every source)")
 	flags.BoolVar(&publication.ProxyProtocol, "proxy-protocol", false, "send the client's address to the backend in a PROXY protocol v2 header")
-	flags.DurationVar(&healthInterval, "health-interval", 5*time.Second, "period of each gateway's TCP health checks; 0 disables them")
+	flags.DurationVar(&healthInterval, "health-interval", 5*time.Second, "period of each backend's TCP health checks; 0 disables them")
 	return command
 }
 

@@ -70,6 +70,8 @@ func Run(ctx context.Context, config Config, options Options) error {
 		options.DialContext = new(resolver.Cache).WrapDialer((&net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(source)}).DialContext)
 	}
 	p := &process{config: config, options: options, loopCount: config.GetLoopCount(), descriptorLimit: int(min(limit.Cur, 1<<30)), credentials: credentials}
+	p.config.Public.MaxListenerCount = config.Public.CountDescriptors(p.descriptorLimit)
+	p.descriptorLimit -= p.config.Public.MaxListenerCount
 	p.processorCount = runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), p.loopCount+spareProcessorCount))
 	p.closeAuditor.handler = slog.Default().Handler()
 	defer p.closeAuditor.flushCloses()

@@ -217,9 +217,8 @@ func TestPublicationSucceedsOnlyIfItIsServed(t *testing.T) {
 	test.OpenEchoSession("web", "") // The gateway covers the backend.
 	publishAndConnect("first", "20000")
 	publishAndConnect("second", "20001")
-	// --public-listeners has no effect.
-	publishAndConnect("third", "20004")
-	test.RunOvgate("service", "unpublish", "third")
+	test.requireRefusal("serves at most 2 published services", "service", "publish", "third")
+	// Neither new settings nor another port need a further listener.
 	publishAndConnect("second", "20001")
 	publishAndConnect("second", "20002")
 	test.waitForServiceProblem("")

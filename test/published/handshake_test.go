@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -15,7 +14,7 @@ import (
 )
 
 // A firewall drops the client's ACK, so that the gateway's half of the handshake is incomplete when
-// the port closes. The client is connected, and waits for a greeting.
+// the listener closes. The client is connected, and waits for a greeting.
 func TestClosedListenerResetsIncompleteHandshakes(t *testing.T) {
 	testenv.RequireProgram(t, "nft")
 	if !runInNamespace(t) {
@@ -31,14 +30,10 @@ func TestClosedListenerResetsIncompleteHandshakes(t *testing.T) {
 			requireEcho(t, established)
 			runScript(t, c, namespacePID, fmt.Sprintf("nft 'table ip handshake { chain input { type filter hook input priority 0; tcp dport %d tcp flags == ack drop; }; }'", endpoints[0].Port()))
 			incomplete := dialEndpoint(t, endpoints[0])
-			element := fmt.Sprint(endpoints[0].Addr(), " . ", endpoints[0].Port())
-			if ruleset := runScript(t, c, namespacePID, "nft list ruleset"); !strings.Contains(ruleset, element) {
-				t.Fatalf("the ruleset is %s, expected element %s", ruleset, element)
-			}
 			c.RunOvgate(command...)
 			harness.WaitUntil(t, waitTimeout, func() error {
-				if ruleset := runScript(t, c, namespacePID, "nft list ruleset"); strings.Contains(ruleset, element) {
-					return fmt.Errorf("the port is open: %s", ruleset)
+				if listeners := runScript(t, c, namespacePID, fmt.Sprint("ss -Htln src ", endpoints[0])); listeners != "" {
+					return fmt.Errorf("the listener is open: %s", listeners)
 				}
 				return nil
 			})

@@ -5,8 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
-	"strconv"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,26 +18,16 @@ import (
 	"github.com/ovgate/ovgate/test/testenv"
 )
 
-func countDescriptors(t *testing.T, pid int) int {
-	t.Helper()
-	entries, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
-	if err != nil {
-		t.Fatal(err)
-	}
-	return len(entries)
-}
-
-// The count exceeds one transaction of the gateway's nftables table, and the listeners of 19bcf43.
-func TestServicesTakeNoDescriptors(t *testing.T) {
-	const serviceCount, firstPort = 1100, 20000
-	testenv.RequireProgram(t, "nft")
+// The count exceeds several batches of a gateway's review, and the default of 19bcf43.
+func TestManyPortsOpenWithoutGoroutines(t *testing.T) {
+	const serviceCount, firstPort, metric = 1100, 20000, "go_goroutines"
 	if !runInNamespace(t) {
 		return
 	}
-	c := harness.Start(t, "--publish", "--controls", "1", "--gateways", "1", "--control-flag=--tenant-public-ports=2000")
+	c := harness.Start(t, "--publish", "--controls", "1", "--gateways", "1", "--control-flag=--tenant-public-ports=2000", "--gateway-flag=--public-listeners=1200")
 	c.RunSim("vm", "create", "server")
 	_, endpoints := publishService(t, c, "first", echoPort, []string{"server"}, 1, "--public-port", fmt.Sprint(firstPort-1+2*serviceCount))
-	initialCount, admin := countDescriptors(t, c.GetNode("gateway-0").PID), c.NewClient(client.Options{}).Admin()
+	initialCount, admin := harness.SumMetric(t, c.GetNode("gateway-0"), metric), c.NewClient(client.Options{}).Admin()
 	var calls errgroup.Group
 	calls.SetLimit(32)
 	for index := range serviceCount {
@@ -52,16 +41,21 @@ func TestServicesTakeNoDescriptors(t *testing.T) {
 	if err := calls.Wait(); err != nil {
 		t.Fatal(err)
 	}
-	if addedCount := countDescriptors(t, c.GetNode("gateway-0").PID) - initialCount; addedCount > serviceCount/10 {
-		t.Errorf("%d services took %d descriptors, expected none", serviceCount, addedCount)
+	if addedCount := harness.SumMetric(t, c.GetNode("gateway-0"), metric) - initialCount; addedCount > serviceCount/10 {
+		t.Errorf("%d services took %v goroutines, expected none", serviceCount, addedCount)
 	}
 
-	// A gateway that becomes available again opens all ports at once, and the operator's flush closes none.
+	// A gateway that becomes available again opens all ports.
 	c.RunOvgate("gateway", "drain", "gateway-0")
 	harness.WaitUntil(t, waitTimeout, func() error { return checkRefusal(net.Dialer{}, endpoints[0]) })
 	c.RunOvgate("gateway", "undrain", "gateway-0")
-	c.RunOvgate("service", "publish", "first")
-	runScript(t, c, strconv.Itoa(os.Getpid()), "nft flush ruleset")
+	harness.WaitUntil(t, waitTimeout, func() error {
+		response, err := admin.ListServices(t.Context(), &ovgatev1.ListServicesRequest{Unserved: true})
+		if unserved := response.GetServices(); len(unserved) > 0 {
+			return fmt.Errorf("service %s is not served: %s", unserved[0].Name, unserved[0].UnservedReason)
+		}
+		return err
+	})
 	for index := range uint16(serviceCount) {
 		conn := dialEndpoint(t, netip.AddrPortFrom(endpoints[0].Addr(), firstPort+index))
 		requireEcho(t, conn)
@@ -121,4 +115,51 @@ func TestOneGatewayChecksABackendForAll(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+// waitForChecker returns the one of gateways that checks the only backend, once the others have stopped.
+func waitForChecker(t *testing.T, c *harness.Cluster, gateways []string) (checker string) {
+	t.Helper()
+	const metric, checkCount = "ovgate_gateway_health_checks_total", 2
+	var nodes []harness.Node
+	for _, name := range gateways {
+		nodes = append(nodes, c.GetNode(name))
+	}
+	baseline := map[string]float64{}
+	harness.WaitUntil(t, waitTimeout, func() error {
+		counts, active := map[string]float64{}, []string(nil)
+		for _, node := range nodes {
+			if counts[node.Name] = harness.SumMetric(t, node, metric); counts[node.Name] > baseline[node.Name] {
+				active = append(active, node.Name)
+			}
+		}
+		if len(active) > 1 || len(baseline) == 0 {
+			baseline = counts
+		} else if len(active) == 1 && counts[active[0]] >= baseline[active[0]]+checkCount {
+			checker = active[0]
+			return nil
+		}
+		return fmt.Errorf("gateways %v check the backend, expected one of %v", active, gateways)
+	})
+	return checker
+}
+
+func TestFailedCheckerIsReplaced(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	gateways := []string{"gateway-0", "gateway-1", "gateway-2", "gateway-3", "gateway-4"}
+	c := harness.Start(t, "--publish", "--controls", "1", "--gateways", fmt.Sprint(len(gateways)))
+	c.RunSim("vm", "create", "server")
+	publishService(t, c, "web", echoPort, []string{"server"}, len(gateways), "--health-interval", "500ms")
+	for _, failChecker := range []func(name string){
+		func(name string) { c.RunOvgate("gateway", "drain", name) },
+		func(name string) { c.RunSim("fault", "partition", name, "controls") },
+		func(name string) { c.RunSim("node", "freeze", name) },
+		func(name string) { c.RunSim("node", "kill", name) },
+	} {
+		checker := waitForChecker(t, c, gateways)
+		failChecker(checker)
+		gateways = slices.DeleteFunc(gateways, func(name string) bool { return name == checker })
+	}
+	waitForChecker(t, c, gateways)
 }

@@ -611,6 +611,8 @@ type Registration struct {
 	Zone string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Gateways: the address on which published services listen, if there is one.
 	PublicAddress string `protobuf:"bytes,10,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
+	// Gateways with a public address: the most services that the process can serve. Zero from an older version.
+	PublicListenerLimit uint32 `protobuf:"varint,60,opt,name=public_listener_limit,json=publicListenerLimit,proto3" json:"public_listener_limit,omitempty"`
 	// Control nodes: the number of members of the embedded store, which may not all have registered.
 	MemberCount uint32 `protobuf:"varint,11,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// Hosts: the agent answers the probes from a gateway's data ports with receipts. Only nodes of 19bcf43 read it.
@@ -738,6 +740,13 @@ func (x *Registration) GetPublicAddress() string {
 		return x.PublicAddress
 	}
 	return ""
+}
+
+func (x *Registration) GetPublicListenerLimit() uint32 {
+	if x != nil {
+		return x.PublicListenerLimit
+	}
+	return 0
 }
 
 func (x *Registration) GetMemberCount() uint32 {
@@ -1106,7 +1115,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\x8b\x06\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xb9\x06\n" +
 	"\fRegistration\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1121,7 +1130,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\aversion\x18\t \x01(\tR\aversion\x12\x13\n" +
 	"\x04zone\x18\xb4\x01 \x01(\tR\x04zone\x12%\n" +
 	"\x0epublic_address\x18\n" +
-	" \x01(\tR\rpublicAddress\x12!\n" +
+	" \x01(\tR\rpublicAddress\x122\n" +
+	"\x15public_listener_limit\x18< \x01(\rR\x13publicListenerLimit\x12!\n" +
 	"\fmember_count\x18\v \x01(\rR\vmemberCount\x12%\n" +
 	"\x0esends_receipts\x18\x14 \x01(\bR\rsendsReceipts\x12'\n" +
 	"\x0fsupports_grants\x18\x15 \x01(\bR\x0esupportsGrants\x126\n" +
@@ -1130,7 +1140,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x0ffences_sessions\x18F \x01(\bR\x0efencesSessions\x12'\n" +
 	"\x0fadopts_sessions\x18G \x01(\bR\x0eadoptsSessions\x12;\n" +
 	"\x19retains_foreign_addresses\x18\x87\x01 \x01(\bR\x17retainsForeignAddresses\x12$\n" +
-	"\rknows_history\x18\x96\x01 \x01(\bR\fknowsHistoryJ\x04\b<\x10=\"\xa9\x01\n" +
+	"\rknows_history\x18\x96\x01 \x01(\bR\fknowsHistory\"\xa9\x01\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12'\n" +

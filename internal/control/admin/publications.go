@@ -80,9 +80,14 @@ func explainUnservedPort(publication *ovgatev1.Publication, gateways []broker.Ga
 		return "no gateway with a public address is ready"
 	}
 	for _, gateway := range gateways {
-		if !gateway.IsListening(publication.PublicPort) {
-			return fmt.Sprintf("gateway %s does not listen on the public port, and its log has the cause", gateway.Record.Registration.Name)
+		if gateway.IsListening(publication.PublicPort) {
+			continue
 		}
+		registration := gateway.Record.Registration
+		if limit := int(registration.PublicListenerLimit); limit != 0 && gateway.CountListeners() >= limit {
+			return fmt.Sprintf("gateway %s is at its limit of %d services (--public-listeners)", registration.Name, limit)
+		}
+		return fmt.Sprintf("gateway %s does not listen on the public port, and its log has the cause", registration.Name)
 	}
 	return ""
 }

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"maps"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -107,6 +108,14 @@ func (gateway *Gateway) GetFeedTime() time.Time {
 func (gateway *Gateway) IsListening(port uint32) bool {
 	ports := gateway.Report.GetPublicPorts()
 	return int(port/8) < len(ports) && ports[port/8]&(1<<(port%8)) != 0
+}
+
+// CountListeners returns the number of public ports on which the gateway listens.
+func (gateway *Gateway) CountListeners() (count int) {
+	for _, ports := range gateway.Report.GetPublicPorts() {
+		count += bits.OnesCount8(ports)
+	}
+	return count
 }
 
 // GetState returns the gateway's state as operators see it.

@@ -10,16 +10,16 @@ import (
 	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
 
-// resetAbortedHandshakes resets the clients whose handshakes were incomplete when their ports closed.
-// The kernel discards those of a closed listener without a RST, although the client may have its
-// SYN-ACK and wait for a greeting.
+// resetAbortedHandshakes resets the clients whose handshakes ended with the listeners of closedPorts.
+// The kernel discards those without a RST, although the client may have its SYN-ACK and wait for a
+// greeting.
 func (server *Server) resetAbortedHandshakes(ctx context.Context) {
-	if len(server.listener.closedPorts) == 0 {
+	if len(server.listeners.closedPorts) == 0 {
 		return
 	}
 	// The first round is sent here, since an exiting gateway sends no other.
-	tuples := server.tickleHandshakes(server.replicator.listHandshakes(server.listener.closedPorts))
-	clear(server.listener.closedPorts)
+	tuples := server.tickleHandshakes(server.replicator.listHandshakes(server.listeners.closedPorts))
+	clear(server.listeners.closedPorts)
 	server.workers.Go(func() {
 		// The handshakes' expiry ends the loop.
 		for interval := tickleInterval; len(tuples) > 0; interval *= 2 {
@@ -34,7 +34,7 @@ func (server *Server) resetAbortedHandshakes(ctx context.Context) {
 }
 
 // tickleHandshakes sends a SYN-ACK for each of tuples whose handshake is pending, and returns those.
-// A connected client answers with an ACK, which gets a RST from the kernel or after the accept.
+// A connected client answers with an ACK, to which the kernel replies with a RST.
 func (server *Server) tickleHandshakes(tuples []tuple) []tuple {
 	tuples = slices.DeleteFunc(tuples, func(t tuple) bool { return !server.replicator.isHandshakePending(t) })
 	for _, t := range tuples {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,24 +14,22 @@ import (
 
 const (
 	listenBacklog = 4096
-	// acceptBatchSize is the number of connections that share one update to the backups, at most.
-	acceptBatchSize = 64
 	// acceptRetryDelay follows a failed accept, such as one without a free descriptor.
 	acceptRetryDelay = 10 * time.Millisecond
 	// keepaliveProbeCount is the number of keepalives within the client timeout.
 	keepaliveProbeCount = 10
 )
 
-// openListener returns a socket for a steeringTable, and its endpoint, which is a free loopback port. Accepted sockets inherit the options.
-func openListener(clientTimeout time.Duration, filter []unix.SockFilter) (*os.File, netip.AddrPort, error) {
+// openListener binds endpoint, whose address need not be on an interface yet. Accepted sockets inherit the options.
+func openListener(endpoint netip.AddrPort, clientTimeout time.Duration, filter []unix.SockFilter) (int, error) {
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, netip.AddrPort{}, fmt.Errorf("open the public listener: %w", err)
+		return -1, fmt.Errorf("listen on %s: %w", endpoint, err)
 	}
 	keepaliveSeconds := max(1, int(clientTimeout.Seconds())/keepaliveProbeCount)
 	err = errors.Join(
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
-		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_TRANSPARENT, 1),
+		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_FREEBIND, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_NODELAY, 1),
 		clientleg.ConfigurePlainListener(descriptor),
 		// Keepalives take the place of heartbeats. The session decides when the client is lost.
@@ -40,60 +37,40 @@ func openListener(clientTimeout time.Duration, filter []unix.SockFilter) (*os.Fi
 		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_KEEPIDLE, keepaliveSeconds),
 		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_KEEPINTVL, keepaliveSeconds),
 		attachFilter(descriptor, filter),
-		unix.Bind(descriptor, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}),
+		unix.Bind(descriptor, &unix.SockaddrInet4{Addr: endpoint.Addr().As4(), Port: int(endpoint.Port())}),
 	)
 	if err == nil {
 		err = unix.Listen(descriptor, listenBacklog)
 	}
-	var endpoint netip.AddrPort
-	if err == nil {
-		endpoint, err = getLocalEndpoint(descriptor)
-	}
 	if err != nil {
 		unix.Close(descriptor)
-		return nil, endpoint, fmt.Errorf("open the public listener: %w", err)
+		return -1, fmt.Errorf("listen on %s: %w", endpoint, err)
 	}
-	return os.NewFile(uintptr(descriptor), endpoint.String()), endpoint, nil
+	return descriptor, nil
 }
 
-func getLocalEndpoint(descriptor int) (netip.AddrPort, error) {
-	local, err := unix.Getsockname(descriptor)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	return convertSockaddr(local), nil
-}
-
-func convertSockaddr(address unix.Sockaddr) netip.AddrPort {
-	inet := address.(*unix.SockaddrInet4)
-	return netip.AddrPortFrom(netip.AddrFrom4(inet.Addr), uint16(inet.Port))
-}
-
-// acceptClients runs until listener is closed.
-func (server *Server) acceptClients(listener *os.File) {
-	raw, err := listener.SyscallConn()
-	var batch []*connection
+// acceptClients runs until the listeners' poller is closed.
+func (server *Server) acceptClients() {
+	raw, err := server.listeners.poller.SyscallConn()
+	var accepted []acceptedClient
+	var unlisted []*connection
 	for err == nil {
 		var acceptErr error
-		err = raw.Read(func(handle uintptr) bool {
-			for range acceptBatchSize {
-				var descriptor int
-				var peer unix.Sockaddr
-				if descriptor, peer, acceptErr = unix.Accept4(int(handle), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC); acceptErr != nil {
-					break
-				}
-				if unlisted := server.serveClient(descriptor, convertSockaddr(peer)); unlisted != nil {
-					batch = append(batch, unlisted)
+		err = raw.Read(func(uintptr) (hasEvents bool) {
+			accepted, hasEvents, acceptErr = server.listeners.acceptBatch(accepted[:0])
+			for _, next := range accepted {
+				if admitted := server.serveClient(next); admitted != nil {
+					unlisted = append(unlisted, admitted)
 				}
 			}
-			if len(batch) > 0 {
-				server.replicator.holdConnections(batch)
-				clear(batch)
-				batch = batch[:0]
+			if len(unlisted) > 0 {
+				server.replicator.holdConnections(unlisted)
+				clear(unlisted)
+				unlisted = unlisted[:0]
 			}
-			return !errors.Is(acceptErr, unix.EAGAIN)
+			return hasEvents
 		})
-		if err == nil && acceptErr != nil && !errors.Is(acceptErr, unix.ECONNABORTED) {
+		if err == nil && acceptErr != nil {
 			server.config.Gateway.CountRefusal("accept_failed")
 			time.Sleep(acceptRetryDelay)
 		}
@@ -114,9 +91,9 @@ type connection struct {
 
 // serveClient starts or refuses the session of a connection. It returns an admitted connection
 // that no backup has yet.
-func (server *Server) serveClient(descriptor int, client netip.AddrPort) *connection {
-	local, _ := getLocalEndpoint(descriptor) // The zero value has no service.
-	service, t := server.findService(local), newTuple(client.Addr().As4(), client.Port(), local.Port())
+func (server *Server) serveClient(accepted acceptedClient) *connection {
+	descriptor, client := accepted.descriptor, accepted.client
+	service, t := server.findService(accepted.publicPort), newTuple(client.Addr().As4(), client.Port(), accepted.publicPort)
 	isListed := server.replicator.takeHandshake(t)
 	switch admitted := server.admitClient(service, descriptor, client, t); {
 	case admitted == nil:

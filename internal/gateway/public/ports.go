@@ -8,140 +8,197 @@ import (
 	"math"
 	"net/netip"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// closedPortGracePeriod lets a SYN that was dropped just before its port closed get a RST.
-const closedPortGracePeriod = time.Second
+const (
+	// closedPortGracePeriod lets a SYN that was dropped just before its listener closed get a RST.
+	closedPortGracePeriod = time.Second
+	// maxOpenBatchSize listeners are opened in one review, so that a gateway with many keeps selecting its backups.
+	maxOpenBatchSize = 256
+	// acceptBatchSize is the number of connections that share one update to the backups, at most.
+	acceptBatchSize = 64
+)
 
-// portListener accepts the clients of all open public ports on one socket. The kernel answers a SYN
-// for any other port with a RST. It belongs to Server.Run, except for isGated.
-type portListener struct {
-	address netip.Addr
-	getTime func() time.Duration
-	// socket and table are nil while the gateway is unavailable.
-	socket *os.File
-	table  *steeringTable
+// listenerSet has one listener for each open public port, all in one epoll instance. Its work follows the
+// ports that change or have clients, not the number of ports. It belongs to Server.Run, except where stated.
+type listenerSet struct {
+	address       netip.Addr
+	maxCount      int
+	clientTimeout time.Duration
+	getTime       func() time.Duration
+	// poller is the epoll instance. The Fd of an event is a port.
+	poller           *os.File
+	pollerDescriptor int
 
-	openPorts map[uint16]bool
-	// bitmap has the bits of openPorts.
+	// mutex guards the writes to descriptors, and keeps a listener open during an accept.
+	mutex       sync.Mutex
+	descriptors map[uint16]int
+	// bitmap has the bits of the ports in descriptors.
 	bitmap [1 << 16 / 8]byte
-	// occupiedPorts holds the published ports on which another program listens.
-	occupiedPorts map[uint16]bool
+	// queuedPorts and failedPorts hold the published ports without a listener, before and after their first attempt.
+	queuedPorts, failedPorts map[uint16]bool
 	// closedPorts holds the ports that have closed since the last review.
 	closedPorts map[uint16]bool
-	// gatedUntil has, for each port, the time until which the socket's filter may have dropped a captured SYN.
+	// gatedUntil has, for each port, the time until which a listener's filter may have dropped a captured SYN.
 	gatedUntil [1 << 16]atomic.Int64
 }
 
-func newPortListener(address netip.Addr, getTime func() time.Duration) *portListener {
-	return &portListener{address: address, getTime: getTime, openPorts: map[uint16]bool{}, occupiedPorts: map[uint16]bool{}, closedPorts: map[uint16]bool{}}
+// acceptedClient is a connection that no session has yet.
+type acceptedClient struct {
+	descriptor int
+	client     netip.AddrPort
+	publicPort uint16
 }
 
-// open creates the socket, without a port. If it succeeds, close must follow.
-func (listener *portListener) open(tableName string, clientTimeout time.Duration, filter []unix.SockFilter) error {
-	socket, endpoint, err := openListener(clientTimeout, filter)
+// newListenerSet returns an empty set. The caller must close its poller.
+func newListenerSet(address netip.Addr, maxCount int, clientTimeout time.Duration, getTime func() time.Duration) (*listenerSet, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("create the epoll instance of the public listeners: %w", err)
 	}
-	if listener.table, err = openSteeringTable(tableName, listener.address, endpoint); err != nil {
-		socket.Close()
-		return err
+	_ = unix.SetNonblock(descriptor, true) // It fails only for an invalid descriptor.
+	return &listenerSet{
+		address: address, maxCount: maxCount, clientTimeout: clientTimeout, getTime: getTime,
+		poller: os.NewFile(uintptr(descriptor), "public listeners"), pollerDescriptor: descriptor,
+		descriptors: map[uint16]int{}, queuedPorts: map[uint16]bool{}, failedPorts: map[uint16]bool{}, closedPorts: map[uint16]bool{},
+	}, nil
+}
+
+// setPublished closes the listener of port, or queues one for openQueuedPorts.
+func (set *listenerSet) setPublished(port uint16, isPublished bool) {
+	switch _, isOpen := set.descriptors[port]; {
+	case !isPublished:
+		set.closePort(port)
+		delete(set.queuedPorts, port)
+		delete(set.failedPorts, port)
+	case !isOpen && !set.failedPorts[port]:
+		set.queuedPorts[port] = true
 	}
-	listener.socket = socket
+}
+
+// openQueuedPorts opens a batch of listeners, and reports whether queued ports remain. Once none
+// does, it tries failed ports again.
+func (set *listenerSet) openQueuedPorts(filter []unix.SockFilter) (hasQueuedPorts bool) {
+	ports, attemptCount := set.queuedPorts, 0
+	if len(ports) == 0 {
+		ports = set.failedPorts
+	}
+	for port := range ports {
+		if attemptCount++; attemptCount > maxOpenBatchSize {
+			break
+		}
+		delete(set.queuedPorts, port)
+		if err := set.openPort(port, filter); err == nil {
+			delete(set.failedPorts, port)
+		} else if !set.failedPorts[port] {
+			slog.Warn("published service not served", "port", port, "error", err)
+			set.failedPorts[port] = true
+		}
+	}
+	return len(set.queuedPorts) > 0
+}
+
+func (set *listenerSet) openPort(port uint16, filter []unix.SockFilter) error {
+	if len(set.descriptors) >= set.maxCount {
+		return fmt.Errorf("all %d descriptors of public-listeners are in use", set.maxCount)
+	}
+	// The listener's filter drops SYNs from its first moment.
+	previousDeadline := set.gatedUntil[port].Swap(math.MaxInt64)
+	descriptor, err := openListener(netip.AddrPortFrom(set.address, port), set.clientTimeout, filter)
+	if err == nil {
+		if err = set.addListener(port, descriptor); err != nil {
+			unix.Close(descriptor)
+		}
+	}
+	if err != nil {
+		set.gatedUntil[port].Store(previousDeadline)
+	}
+	return err
+}
+
+// addListener takes over descriptor, unless it fails.
+func (set *listenerSet) addListener(port uint16, descriptor int) error {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if err := unix.EpollCtl(set.pollerDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(port)}); err != nil {
+		return fmt.Errorf("watch the listener of port %d: %w", port, err)
+	}
+	set.descriptors[port] = descriptor
+	set.bitmap[port/8] |= 1 << (port % 8)
+	set.gatedUntil[port].Store(math.MaxInt64)
 	return nil
 }
 
-// close closes every port, which leaves the accepted connections alone.
-func (listener *portListener) close() {
-	if listener.socket == nil {
+// closePort leaves the accepted connections alone.
+func (set *listenerSet) closePort(port uint16) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	descriptor, isOpen := set.descriptors[port]
+	if !isOpen {
 		return
 	}
-	// The kernel refuses clients from here on. Deleting the table takes some milliseconds more.
-	listener.socket.Close()
-	listener.table.close()
-	listener.socket, listener.table = nil, nil
-	for port := range listener.openPorts {
-		listener.markClosed(port)
-	}
-	clear(listener.occupiedPorts)
+	// A close alone leaves the registration while another descriptor refers to the socket.
+	_ = unix.EpollCtl(set.pollerDescriptor, unix.EPOLL_CTL_DEL, descriptor, nil)
+	unix.Close(descriptor)
+	delete(set.descriptors, port)
+	set.bitmap[port/8] &^= 1 << (port % 8)
+	set.gatedUntil[port].Store(int64(set.getTime() + closedPortGracePeriod))
+	set.closedPorts[port] = true
 }
 
-// updatePorts opens or closes each port of changes, whose value says whether it is published, and tries the
-// occupied ports again. After an error, the caller must call close.
-func (listener *portListener) updatePorts(changes map[uint16]bool) error {
-	for port := range listener.occupiedPorts {
-		if _, hasChanged := changes[port]; !hasChanged {
-			changes[port] = true
+// closeAllPorts also forgets the ports without a listener.
+func (set *listenerSet) closeAllPorts() {
+	for port := range set.descriptors {
+		set.closePort(port)
+	}
+	clear(set.queuedPorts)
+	clear(set.failedPorts)
+}
+
+func (set *listenerSet) replaceFilters(filter []unix.SockFilter) error {
+	for port, descriptor := range set.descriptors {
+		if err := attachFilter(descriptor, filter); err != nil {
+			return fmt.Errorf("attach a filter to the listener of port %d: %w", port, err)
 		}
-	}
-	var added, removed []uint16
-	for port, isPublished := range changes {
-		switch isOpen := listener.openPorts[port]; {
-		case !isPublished && isOpen:
-			removed = append(removed, port)
-		case !isPublished:
-			delete(listener.occupiedPorts, port)
-		case !isOpen && listener.claimPort(port):
-			added = append(added, port)
-		}
-	}
-	if err := listener.table.updatePorts(added, removed); err != nil {
-		return err
-	}
-	for _, port := range removed {
-		listener.markClosed(port)
 	}
 	return nil
-}
-
-// claimPort marks port as open, unless steering it would take the clients of another program.
-func (listener *portListener) claimPort(port uint16) bool {
-	if err := checkPortUnused(netip.AddrPortFrom(listener.address, port)); err != nil {
-		if !listener.occupiedPorts[port] {
-			slog.Warn("published service not served", "port", port, "error", err)
-		}
-		listener.occupiedPorts[port] = true
-		return false
-	}
-	delete(listener.occupiedPorts, port)
-	listener.openPorts[port] = true
-	listener.bitmap[port/8] |= 1 << (port % 8)
-	listener.gatedUntil[port].Store(math.MaxInt64)
-	return true
-}
-
-func (listener *portListener) markClosed(port uint16) {
-	delete(listener.openPorts, port)
-	listener.bitmap[port/8] &^= 1 << (port % 8)
-	listener.gatedUntil[port].Store(int64(listener.getTime() + closedPortGracePeriod))
-	listener.closedPorts[port] = true
 }
 
 // getBitmap returns the open ports. The result is valid until the next change.
-func (listener *portListener) getBitmap() []byte { return bytes.TrimRight(listener.bitmap[:], "\x00") }
+func (set *listenerSet) getBitmap() []byte { return bytes.TrimRight(set.bitmap[:], "\x00") }
 
 // isGated reports whether a captured SYN for port may need a release. It is safe for concurrent use.
-func (listener *portListener) isGated(port uint16, now time.Duration) bool {
-	return int64(now) < listener.gatedUntil[port].Load()
+func (set *listenerSet) isGated(port uint16, now time.Duration) bool {
+	return int64(now) < set.gatedUntil[port].Load()
 }
 
-// checkPortUnused fails if endpoint cannot be bound. The gateway's own connections are no conflict, since they have SO_REUSEADDR.
-func checkPortUnused(endpoint netip.AddrPort) error {
-	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	if err == nil {
-		defer unix.Close(descriptor)
-		err = errors.Join(
-			unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
-			unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_FREEBIND, 1),
-			unix.Bind(descriptor, &unix.SockaddrInet4{Addr: endpoint.Addr().As4(), Port: int(endpoint.Port())}),
-		)
+// acceptBatch appends up to acceptBatchSize connections to batch, and reports whether any listener had one. The
+// ports take turns, since epoll moves a reported listener to the end of its list. It is safe for concurrent use.
+func (set *listenerSet) acceptBatch(batch []acceptedClient) (_ []acceptedClient, hasEvents bool, err error) {
+	var events [acceptBatchSize]unix.EpollEvent
+	eventCount, waitErr := unix.EpollWait(set.pollerDescriptor, events[:], 0)
+	if eventCount <= 0 {
+		return batch, errors.Is(waitErr, unix.EINTR), nil
 	}
-	if err != nil {
-		return fmt.Errorf("bind %s: %w", endpoint, err)
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	for _, event := range events[:eventCount] {
+		listener, isOpen := set.descriptors[uint16(event.Fd)]
+		for count := 0; isOpen && count < acceptBatchSize/eventCount; count++ {
+			descriptor, peer, acceptErr := unix.Accept4(listener, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+			if errors.Is(acceptErr, unix.EAGAIN) || errors.Is(acceptErr, unix.ECONNABORTED) {
+				break
+			} else if acceptErr != nil {
+				return batch, true, acceptErr
+			}
+			source := peer.(*unix.SockaddrInet4)
+			batch = append(batch, acceptedClient{descriptor, netip.AddrPortFrom(netip.AddrFrom4(source.Addr), uint16(source.Port)), uint16(event.Fd)})
+		}
 	}
-	return nil
+	return batch, true, nil
 }

@@ -10,7 +10,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"log/slog"
 	"net/netip"
 	"os"
 	"slices"
@@ -24,7 +23,6 @@ import (
 	"github.com/ovgate/ovgate/internal/cluster/mesh"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 const (
@@ -54,7 +52,7 @@ type Gateway interface {
 
 // Config describes a Server.
 type Config struct {
-	// Settings are valid and have an address.
+	// Settings are valid and have an address. Their MaxListenerCount is a result of CountDescriptors.
 	Settings      Settings
 	Gateway       Gateway
 	Mesh          *mesh.Mesh
@@ -84,8 +82,9 @@ type Server struct {
 	reviewRequests chan struct{}
 
 	// These belong to Run.
-	listener          *portListener
-	hasListenerFailed bool
+	listeners *listenerSet
+	// isListening is set while listeners follows the published ports.
+	isListening bool
 	// isBypassed is set while the listener accepts every SYN, which lasts until bypassEnd.
 	isBypassed bool
 	bypassEnd  time.Duration
@@ -110,7 +109,6 @@ func NewServer(config Config) (*Server, error) {
 		services: map[uint16]*publishedService{}, reviewRequests: make(chan struct{}, 1), protected: map[model.IncarnationID]*protectedGateway{},
 		changedPorts: map[uint16]bool{}, health: newHealthMonitor(model.IncarnationID(config.Registration.Incarnation), config.GetTime),
 	}
-	server.listener = newPortListener(server.address, config.GetTime)
 	server.replicator.config, server.replicator.log.connections = &server.config, map[tuple]int{}
 	server.keeper = addressKeeper{interfaceName: config.Settings.Interface, ownAddress: server.address, owner: newOwnerID(model.IncarnationID(config.Registration.Incarnation))}
 	server.claim.isComplete.Store(config.Settings.Interface == "")
@@ -126,6 +124,11 @@ func NewServer(config Config) (*Server, error) {
 		return nil, err
 	}
 	if err := errors.Join(replaceFilter(server.synSocket, getCaptureFilter(false)), server.keeper.holdAddresses(map[netip.Addr]bool{server.address: true})); err != nil {
+		server.synSocket.Close()
+		server.keeper.closeSockets()
+		return nil, err
+	}
+	if server.listeners, err = newListenerSet(server.address, config.Settings.MaxListenerCount, config.ClientTimeout, config.GetTime); err != nil {
 		server.synSocket.Close()
 		server.keeper.closeSockets()
 		return nil, err
@@ -161,14 +164,11 @@ func (server *Server) updateService(record *ovgatev1.PublicationRecord) (*publis
 	return service, service.pool.Load()
 }
 
-// findService returns the service that is published at endpoint, or nil.
-func (server *Server) findService(endpoint netip.AddrPort) *publishedService {
-	if endpoint.Addr() != server.address {
-		return nil
-	}
+// findService returns the service that is published on port, or nil.
+func (server *Server) findService(port uint16) *publishedService {
 	server.servicesMutex.Lock()
 	defer server.servicesMutex.Unlock()
-	return server.services[endpoint.Port()]
+	return server.services[port]
 }
 
 // RequestReview makes Run open or close the ports before its next periodic review.
@@ -185,9 +185,11 @@ func (server *Server) Run(ctx context.Context) {
 	defer server.workers.Wait()
 	defer server.synSocket.Close()
 	defer server.replicator.close()
+	defer server.listeners.poller.Close()
 	defer server.reviewServices(ctx, false)
 	server.workers.Go(func() { server.runTakeovers(ctx) })
 	server.workers.Go(server.captureSYNs)
+	server.workers.Go(server.acceptClients)
 	server.workers.Go(func() { server.runHealthChecks(ctx) })
 	for ticks, reviews := time.Tick(tickInterval), time.Tick(reviewInterval); ; {
 		select {
@@ -212,49 +214,36 @@ func (server *Server) listPeers() []*mesh.Peer {
 
 // runHealthChecks starts this gateway's checks and sends their results, until ctx ends.
 func (server *Server) runHealthChecks(ctx context.Context) {
-	for gateway := server.config.Gateway; wait.Sleep(ctx, reviewInterval); {
+	for gateway := server.config.Gateway; ctx.Err() == nil; {
 		checks, reports := server.health.reviewChecks(gateway.LocateVM, gateway.CheckAvailability() == nil)
-		for _, check := range checks {
-			gateway.CheckHealth(check)
-		}
 		for _, peer := range server.listPeers() {
 			for _, report := range reports {
 				server.config.Mesh.Send(peer, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_HealthReport{HealthReport: report}})
 			}
 		}
+		startChecksEvenly(ctx, checks, gateway.CheckHealth)
 	}
 }
 
 // reviewServices opens or closes the ports. While isAvailable stays the same, its work follows the changed records.
 func (server *Server) reviewServices(ctx context.Context, isAvailable bool) {
 	server.reviewBypass(server.config.GetTime())
-	var err error
 	if isAvailable {
-		err = server.updatePorts()
+		for port, isPublished := range server.takeChangedPorts(!server.isListening) {
+			server.listeners.setPublished(port, isPublished)
+		}
+		if server.listeners.openQueuedPorts(getListenerFilter(server.isBypassed)) {
+			server.RequestReview()
+		}
+	} else if server.isListening {
+		server.listeners.closeAllPorts()
 	}
-	if err != nil && !server.hasListenerFailed {
-		slog.Error("published services not served", "error", err)
-	}
-	if server.hasListenerFailed = err != nil; !isAvailable || err != nil {
-		server.listener.close()
-	}
+	server.isListening = isAvailable
 	server.resetAbortedHandshakes(ctx)
-	if ports := server.listener.getBitmap(); !bytes.Equal(server.GetPorts(), ports) {
+	if ports := server.listeners.getBitmap(); !bytes.Equal(server.GetPorts(), ports) {
 		server.ports.Store(new(slices.Clone(ports)))
 		server.config.OnPortsChanged()
 	}
-}
-
-func (server *Server) updatePorts() error {
-	wasClosed := server.listener.socket == nil
-	if wasClosed {
-		if err := server.listener.open(getSteeringTableName(server.address), server.config.ClientTimeout, getListenerFilter(server.isBypassed)); err != nil {
-			return err
-		}
-		socket := server.listener.socket
-		server.workers.Go(func() { server.acceptClients(socket) })
-	}
-	return server.listener.updatePorts(server.takeChangedPorts(wasClosed))
 }
 
 func (server *Server) takeChangedPorts(includesAll bool) (changes map[uint16]bool) {

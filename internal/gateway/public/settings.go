@@ -1,7 +1,9 @@
 package public
 
 import (
-	"crypto/rand"
+	"cmp"
+	"fmt"
+	"math"
 	"net"
 	"net/netip"
 
@@ -10,19 +12,25 @@ import (
 	"github.com/ovgate/ovgate/internal/daemon"
 )
 
+const (
+	// By default, listeners get one descriptor in listenerDescriptorRatio, and at least minDefaultListenerCount.
+	listenerDescriptorRatio = 16
+	minDefaultListenerCount = 1024
+)
+
 // Settings are the operator's choices. Without an Address, the gateway serves no published service.
 type Settings struct {
 	Address   string `yaml:"public-address"`
 	Interface string `yaml:"public-interface"`
-	// UnusedListenerCount has no effect. It lets the settings of 19bcf43 load.
-	UnusedListenerCount int `yaml:"public-listeners"`
+	// MaxListenerCount is derived from the descriptor limit if it is 0.
+	MaxListenerCount int `yaml:"public-listeners"`
 }
 
 // AddFlags defines the flags, with the current values as the defaults.
 func (settings *Settings) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&settings.Address, "public-address", settings.Address, "IPv4 `address` of this process for published services; another gateway takes it over after a failure (default: none)")
 	flags.StringVar(&settings.Interface, "public-interface", settings.Interface, "network `interface` to which the gateway adds public addresses; not needed for loopback addresses")
-	flags.IntVar(&settings.UnusedListenerCount, "public-listeners", settings.UnusedListenerCount, "has no effect, since all published services share one listener")
+	flags.IntVar(&settings.MaxListenerCount, "public-listeners", settings.MaxListenerCount, "descriptors that are reserved for public ports, one for each (default: a sixteenth of the descriptor limit, and at least 1024)")
 }
 
 // Validate checks the settings.
@@ -34,16 +42,25 @@ func (settings *Settings) Validate(validator *daemon.Validator) {
 	_, err := net.InterfaceByName(settings.Interface)
 	validator.Require(address.Is4() && !address.IsUnspecified(), "public-address", settings.Address, "an IPv4 address")
 	validator.Require(err == nil || settings.Interface == "" && address.IsLoopback(), "public-interface", settings.Interface, "the name of this machine's interface for public-address")
+	validator.Require(settings.MaxListenerCount >= 0, "public-listeners", fmt.Sprint(settings.MaxListenerCount), "a positive number, or 0 for the default")
 }
 
-// CheckMachine fails if a Server would lack a capability, nftables or a suitable interface. It serves nothing, so it
+// CountDescriptors returns how many of descriptorLimit descriptors the listeners may have, and sessions cannot use.
+func (settings *Settings) CountDescriptors(descriptorLimit int) int {
+	if settings.Address == "" {
+		return 0
+	}
+	count := cmp.Or(settings.MaxListenerCount, max(descriptorLimit/listenerDescriptorRatio, minDefaultListenerCount))
+	return min(count, descriptorLimit/2, math.MaxUint16)
+}
+
+// CheckMachine fails if a Server would lack a capability or a suitable interface. It changes nothing, so it
 // can precede the registration, from which on other gateways count this one as their backup.
 func (settings *Settings) CheckMachine() error {
 	if settings.Address == "" {
 		return nil
 	}
-	address := netip.MustParseAddr(settings.Address)
-	socket, err := openRawSocket(address)
+	socket, err := openRawSocket(netip.MustParseAddr(settings.Address))
 	if err != nil {
 		return err
 	}
@@ -53,11 +70,5 @@ func (settings *Settings) CheckMachine() error {
 		return err
 	}
 	defer keeper.closeSockets()
-	if err := keeper.checkPermission(); err != nil {
-		return err
-	}
-	// A predecessor may still have the address's own table.
-	listener := newPortListener(address, nil)
-	defer listener.close()
-	return listener.open("ovgate_check_"+rand.Text(), 0, getListenerFilter(false))
+	return keeper.checkPermission()
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"net/netip"
 	"os"
 	"slices"
 	"time"
@@ -18,7 +17,7 @@ import (
 	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
 
-// The SYN gate keeps a client from completing a handshake before a backup can reset it. The listener's
+// The SYN gate keeps a client from completing a handshake before a backup can reset it. A listener's
 // filter drops each SYN, and a raw socket receives a copy. Once a backup has confirmed the 4-tuple,
 // the gateway sends the SYN to itself with releaseMarker, which the filter accepts. A frozen or lost
 // gateway therefore completes no handshake that is on no list (journal/syn-gate.md).
@@ -137,7 +136,7 @@ func (server *Server) selectServedSYNs(syns []heldSYN) []heldSYN {
 	now := server.config.GetTime()
 	return slices.DeleteFunc(syns, func(syn heldSYN) bool {
 		_, _, port := syn.tuple.getParts()
-		return !server.listener.isGated(port, now)
+		return !server.listeners.isGated(port, now)
 	})
 }
 
@@ -160,7 +159,7 @@ func (server *Server) refuseExcessSYNs(syns []heldSYN, limiter *rate.Limiter) []
 
 // getPortTenant returns the tenant of the service on a public port, or "".
 func (server *Server) getPortTenant(port uint16) string {
-	if service := server.findService(netip.AddrPortFrom(server.address, port)); service != nil {
+	if service := server.findService(port); service != nil {
 		return service.pool.Load().record.Tenant
 	}
 	return ""
@@ -183,11 +182,8 @@ func (server *Server) reviewBypass(now time.Duration) {
 		return
 	}
 	server.isBypassed = isBypassed
-	// The raw socket captures before the listener drops, and until it accepts.
-	err := replaceFilter(server.synSocket, getCaptureFilter(false))
-	if socket := server.listener.socket; socket != nil {
-		err = errors.Join(err, replaceFilter(socket, getListenerFilter(isBypassed)))
-	}
+	// The raw socket captures before the first listener drops, and until the last one accepts.
+	err := errors.Join(replaceFilter(server.synSocket, getCaptureFilter(false)), server.listeners.replaceFilters(getListenerFilter(isBypassed)))
 	if err == nil {
 		err = replaceFilter(server.synSocket, getCaptureFilter(isBypassed))
 	}

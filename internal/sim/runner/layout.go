@@ -58,7 +58,7 @@ func prepareLayout(definition *workload.Workload, machineCount int) (result layo
 	if result.descriptorLimit, err = applyDescriptorLimit(definition.Resources.FileDescriptorsPerProcess); err != nil {
 		return result, err
 	}
-	result.gatewayProcessCount = computeGatewayProcessCount(definition, computeUsableCapacity(result.descriptorLimit))
+	result.gatewayProcessCount = computeGatewayProcessCount(definition, computeUsableCapacity(definition, result.descriptorLimit))
 	if result.gatewayProcessCount > cluster.MaxGatewayProcessCount {
 		return result, &unsupportedError{"resources.file_descriptors_per_process", fmt.Sprintf(
 			"with %d descriptors a gateway node needs %d processes, and it can have %d", result.descriptorLimit, result.gatewayProcessCount, cluster.MaxGatewayProcessCount)}
@@ -99,8 +99,8 @@ func applyDescriptorLimit(requested int) (int, error) {
 }
 
 // computeUsableCapacity returns the number of sessions that a gateway process admits, whichever tenants they belong to.
-func computeUsableCapacity(descriptorLimit int) int {
-	return max(gateway.ComputeTenantCapacity(gateway.ComputeSessionCapacity(descriptorLimit)), 1)
+func computeUsableCapacity(definition *workload.Workload, descriptorLimit int) int {
+	return max(gateway.ComputeTenantCapacity(gateway.ComputeSessionCapacity(descriptorLimit-countPublicListeners(definition))), 1)
 }
 
 // computeGatewayProcessCount returns the fewest processes for each gateway node with which the

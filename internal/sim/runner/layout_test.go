@@ -41,7 +41,7 @@ func TestGatewayProcessCountLeavesRoomForOneTenant(t *testing.T) {
 	// A process with 20,000 descriptors holds 19,488 sessions, and 18,879 of one tenant.
 	for sessionCount, expected := range map[int]int{18_879: 1, 18_880: 2} {
 		definition.Sessions.ConcurrentCount = sessionCount
-		if count := computeGatewayProcessCount(definition, computeUsableCapacity(20_000)); count != expected {
+		if count := computeGatewayProcessCount(definition, computeUsableCapacity(definition, 20_000)); count != expected {
 			t.Errorf("%d sessions: got %d processes, expected %d", sessionCount, count, expected)
 		}
 	}

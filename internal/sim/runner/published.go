@@ -22,8 +22,8 @@ func checkPublicationSupport(definition *workload.Workload, machineCount int) er
 	return nil
 }
 
-// countPublishedServices returns an upper bound on the published services: an overlay has at most one pool that is not full.
-func countPublishedServices(definition *workload.Workload) int {
+// countPublicListeners returns an upper bound on the published services: an overlay has at most one pool that is not full.
+func countPublicListeners(definition *workload.Workload) int {
 	if !definition.HasPublishedKind() {
 		return 0
 	}
@@ -32,9 +32,10 @@ func countPublishedServices(definition *workload.Workload) int {
 }
 
 func (r *run) configurePublication(config *cluster.Config) {
-	if count := countPublishedServices(r.workload); count > 0 {
+	if count := countPublicListeners(r.workload); count > 0 {
 		config.PublishesServices = true
 		config.ControlFlags = append(config.ControlFlags, fmt.Sprint("--tenant-public-ports=", count))
+		config.GatewayFlags = append(config.GatewayFlags, fmt.Sprint("--public-listeners=", count))
 	}
 }
 
