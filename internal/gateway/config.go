@@ -73,7 +73,6 @@ func DefaultConfig() Config {
 		ReattachTimeout: 10 * time.Second,
 		MaxSessions:     DefaultMaxSessions,
 		MemoryMiB:       16 << 10,
-		Public:          public.Settings{MaxListenerCount: public.DefaultMaxListenerCount},
 	}
 }
 

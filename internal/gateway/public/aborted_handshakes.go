@@ -12,14 +12,14 @@ import (
 
 // resetAbortedHandshakes resets the clients whose handshakes ended with the listeners of closedPorts.
 // The kernel discards those without a RST, although the client may have its SYN-ACK and wait for a
-// greeting. The caller holds servicesMutex.
+// greeting.
 func (server *Server) resetAbortedHandshakes(ctx context.Context) {
-	if len(server.closedPorts) == 0 {
+	if len(server.listeners.closedPorts) == 0 {
 		return
 	}
 	// The first round is sent here, since an exiting gateway sends no other.
-	tuples := server.tickleHandshakes(server.replicator.listHandshakes(server.closedPorts))
-	clear(server.closedPorts)
+	tuples := server.tickleHandshakes(server.replicator.listHandshakes(server.listeners.closedPorts))
+	clear(server.listeners.closedPorts)
 	server.workers.Go(func() {
 		// The handshakes' expiry ends the loop.
 		for interval := tickleInterval; len(tuples) > 0; interval *= 2 {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,8 +14,6 @@ import (
 
 const (
 	listenBacklog = 4096
-	// acceptBatchSize is the number of connections that share one update to the backups, at most.
-	acceptBatchSize = 64
 	// acceptRetryDelay follows a failed accept, such as one without a free descriptor.
 	acceptRetryDelay = 10 * time.Millisecond
 	// keepaliveProbeCount is the number of keepalives within the client timeout.
@@ -24,10 +21,10 @@ const (
 )
 
 // openListener binds endpoint, whose address need not be on an interface yet. Accepted sockets inherit the options.
-func openListener(endpoint netip.AddrPort, clientTimeout time.Duration, filter []unix.SockFilter) (*os.File, error) {
+func openListener(endpoint netip.AddrPort, clientTimeout time.Duration, filter []unix.SockFilter) (int, error) {
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, fmt.Errorf("listen on %s: %w", endpoint, err)
+		return -1, fmt.Errorf("listen on %s: %w", endpoint, err)
 	}
 	keepaliveSeconds := max(1, int(clientTimeout.Seconds())/keepaliveProbeCount)
 	err = errors.Join(
@@ -47,38 +44,33 @@ func openListener(endpoint netip.AddrPort, clientTimeout time.Duration, filter [
 	}
 	if err != nil {
 		unix.Close(descriptor)
-		return nil, fmt.Errorf("listen on %s: %w", endpoint, err)
+		return -1, fmt.Errorf("listen on %s: %w", endpoint, err)
 	}
-	return os.NewFile(uintptr(descriptor), endpoint.String()), nil
+	return descriptor, nil
 }
 
-// acceptClients runs until listener is closed.
-func (server *Server) acceptClients(service *publishedService, listener *os.File) {
-	raw, err := listener.SyscallConn()
-	var batch []*connection
+// acceptClients runs until the listeners' poller is closed.
+func (server *Server) acceptClients() {
+	raw, err := server.listeners.poller.SyscallConn()
+	var accepted []acceptedClient
+	var unlisted []*connection
 	for err == nil {
 		var acceptErr error
-		err = raw.Read(func(handle uintptr) bool {
-			for range acceptBatchSize {
-				var descriptor int
-				var peer unix.Sockaddr
-				if descriptor, peer, acceptErr = unix.Accept4(int(handle), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC); acceptErr != nil {
-					break
-				}
-				source := peer.(*unix.SockaddrInet4)
-				client := netip.AddrPortFrom(netip.AddrFrom4(source.Addr), uint16(source.Port))
-				if unlisted := server.serveClient(service, descriptor, client); unlisted != nil {
-					batch = append(batch, unlisted)
+		err = raw.Read(func(uintptr) (hasEvents bool) {
+			accepted, hasEvents, acceptErr = server.listeners.acceptBatch(accepted[:0])
+			for _, next := range accepted {
+				if admitted := server.serveClient(next); admitted != nil {
+					unlisted = append(unlisted, admitted)
 				}
 			}
-			if len(batch) > 0 {
-				server.replicator.holdConnections(batch)
-				clear(batch)
-				batch = batch[:0]
+			if len(unlisted) > 0 {
+				server.replicator.holdConnections(unlisted)
+				clear(unlisted)
+				unlisted = unlisted[:0]
 			}
-			return !errors.Is(acceptErr, unix.EAGAIN)
+			return hasEvents
 		})
-		if err == nil && acceptErr != nil && !errors.Is(acceptErr, unix.ECONNABORTED) {
+		if err == nil && acceptErr != nil {
 			server.config.Gateway.CountRefusal("accept_failed")
 			time.Sleep(acceptRetryDelay)
 		}
@@ -99,8 +91,9 @@ type connection struct {
 
 // serveClient starts or refuses the session of a connection. It returns an admitted connection
 // that no backup has yet.
-func (server *Server) serveClient(service *publishedService, descriptor int, client netip.AddrPort) *connection {
-	t := newTuple(client.Addr().As4(), client.Port(), uint16(service.pool.Load().record.Publication.PublicPort))
+func (server *Server) serveClient(accepted acceptedClient) *connection {
+	descriptor, client := accepted.descriptor, accepted.client
+	service, t := server.findService(accepted.publicPort), newTuple(client.Addr().As4(), client.Port(), accepted.publicPort)
 	isListed := server.replicator.takeHandshake(t)
 	switch admitted := server.admitClient(service, descriptor, client, t); {
 	case admitted == nil:
@@ -115,8 +108,11 @@ func (server *Server) serveClient(service *publishedService, descriptor int, cli
 	return nil
 }
 
-// admitClient returns nil for a refusal.
+// admitClient returns nil for a refusal. service is nil if it was unpublished during the handshake.
 func (server *Server) admitClient(service *publishedService, descriptor int, client netip.AddrPort, t tuple) *connection {
+	if service == nil {
+		return nil
+	}
 	p := service.pool.Load()
 	gateway, publication := server.config.Gateway, p.record.Publication
 	if !p.allowsSource(client.Addr()) {
@@ -124,7 +120,7 @@ func (server *Server) admitClient(service *publishedService, descriptor int, cli
 		return nil
 	}
 	c := &connection{server: server, service: service, descriptor: descriptor, pool: p, tuple: t}
-	c.request = p.newRequest(p.selectTargets(gateway.LocateVM, false), c)
+	c.request = p.newRequest(p.selectTargets(gateway.LocateVM, server.health, false), c)
 	c.request.Client = client
 	if !gateway.AdmitPublicSession(&c.request) {
 		return nil
@@ -158,7 +154,7 @@ func (c *connection) SelectTargets() []loop.Target {
 	if !current.isSameService(c.pool) {
 		current = c.pool
 	}
-	targets := current.selectTargets(c.server.config.Gateway.LocateVM, true)
+	targets := current.selectTargets(c.server.config.Gateway.LocateVM, c.server.health, true)
 	if len(targets) > 0 {
 		c.pool = current
 	}

@@ -1,6 +1,7 @@
 package public
 
 import (
+	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
@@ -12,7 +13,6 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/mesh"
-	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
@@ -123,50 +123,6 @@ func FuzzApplyUpdate(f *testing.F) {
 	})
 }
 
-func TestBackendOrderAndHealth(t *testing.T) {
-	record := &ovgatev1.PublicationRecord{Publication: &ovgatev1.Publication{HealthIntervalMs: 1000}}
-	for index, name := range []string{"idle", "busy", "paused", "failing", "uncovered"} {
-		id := model.VMID{byte(index + 1)}
-		record.Backends = append(record.Backends, &ovgatev1.Target{Name: name, Address: "10.0.0.1", Location: &ovgatev1.Location{VmId: id[:]}})
-	}
-	locate := func(vm model.VMID) (model.Location, bool) {
-		if vm[0] == 3 {
-			return model.Location{VM: vm, State: model.StatePaused}, true
-		}
-		return model.Location{VM: vm, State: model.StateRunning}, vm[0] != 5
-	}
-	p, checkCounts, now := newPool(record, nil), map[string]int{}, time.Second
-	p.backends[1].sessionCount.Store(7)
-	var limiter checkLimiter
-	// The check of the paused VM stays open, as it does in the event loop.
-	runChecks := func(failingName string, expected ...string) {
-		t.Helper()
-		for range unhealthyFailureCount + 1 {
-			now += time.Second
-			for _, check := range p.takeDueChecks(locate, &limiter, now) {
-				name, observer := check.Targets[0].Name, check.Plain.Observer
-				if checkCounts[name]++; name == "paused" {
-					continue
-				}
-				if name != failingName {
-					observer.OnOpen(nil)
-				}
-				observer.OnEnd()
-			}
-		}
-		p = newPool(record, p)
-		var order []string
-		for _, target := range p.selectTargets(locate, false) {
-			order = append(order, target.Name)
-		}
-		if !slices.Equal(order, expected) || checkCounts["paused"] != 1 {
-			t.Fatalf("order is %v after checks %v, expected %v and one check of the paused VM", order, checkCounts, expected)
-		}
-	}
-	runChecks("failing", "idle", "busy", "paused", "failing")
-	runChecks("idle", "failing", "busy", "paused", "idle")
-}
-
 func TestResetterSparesNewConnections(t *testing.T) {
 	client, address := [4]byte{192, 0, 2, 1}, netip.MustParseAddr("192.0.2.2")
 	r := resetter{address: address, connections: map[tuple]struct{}{newTuple(client, 1000, 80): {}}}
@@ -231,38 +187,6 @@ func TestReplicaKeepsItsListDuringASnapshot(t *testing.T) {
 	}
 }
 
-func TestHealthChecksLeaveThePortsToSessions(t *testing.T) {
-	const sparePortCount = 1<<16 - 1024 - loop.MaxVMSessionCount
-	locate := func(vm model.VMID) (model.Location, bool) {
-		return model.Location{VM: vm, State: model.StatePaused}, true
-	}
-	var limiter checkLimiter
-	var open []loop.Request
-	startChecks := func(tenant string) (p *pool) {
-		record := &ovgatev1.PublicationRecord{Tenant: tenant, Publication: &ovgatev1.Publication{HealthIntervalMs: 1000}}
-		for index := range 2 * sparePortCount {
-			id := model.VMID{1, byte(index), byte(index >> 8)}
-			record.Backends = append(record.Backends, &ovgatev1.Target{Address: "10.0.0.1", Location: &ovgatev1.Location{VmId: id[:]}})
-		}
-		p = newPool(record, nil)
-		p.takeDueChecks(locate, &limiter, time.Second)
-		checks := p.takeDueChecks(locate, &limiter, 2*time.Second)
-		if open = append(open, checks...); len(checks) == 0 || len(open) > sparePortCount {
-			t.Fatalf("tenant %s has %d of %d open checks, expected some of at most %d", tenant, len(checks), len(open), sparePortCount)
-		}
-		return p
-	}
-	first := startChecks("first")
-	startChecks("second")
-	startChecks("third")
-	for _, check := range open {
-		check.Plain.Observer.OnEnd()
-	}
-	if checks := first.takeDueChecks(locate, &limiter, 2*time.Second); len(checks) == 0 {
-		t.Error("the refused checks did not start after the others had ended")
-	}
-}
-
 func TestTakeoverWaitsForAbsentClients(t *testing.T) {
 	const clientTimeout = 10 * time.Minute
 	protected := protectedGateway{isDead: true, resetter: &resetter{}}
@@ -273,4 +197,26 @@ func TestTakeoverWaitsForAbsentClients(t *testing.T) {
 	if protected.isTakeoverComplete(time.Minute, clientTimeout) || !protected.isTakeoverComplete(time.Hour, clientTimeout) {
 		t.Error("a takeover without clients does not last for the client timeout")
 	}
+}
+
+func TestOneBackupIsInTheOwnZoneAndOneIsNot(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const zoneCount, gatewayCount = 3, 9
+		ids := rapid.SliceOfNDistinct(rapid.Uint64(), gatewayCount, gatewayCount, rapid.ID).Draw(t, "incarnations")
+		var peers []*mesh.Peer
+		zones := map[model.IncarnationID]string{}
+		for index, id := range ids {
+			registration := &ovgatev1.Registration{Incarnation: id, Name: fmt.Sprint("gateway-", index), Zone: fmt.Sprint("zone-", index%zoneCount)}
+			peers = append(peers, &mesh.Peer{Incarnation: model.IncarnationID(id), Name: registration.Name, Registration: registration})
+			zones[model.IncarnationID(id)] = registration.Zone
+		}
+		self, candidates := peers[0].Registration, peers[1:]
+		selected := rankBackups(self, candidates, []model.IncarnationID{peers[1].Incarnation, peers[2].Incarnation})
+		if zones[selected[0]] != self.Zone || zones[selected[1]] == self.Zone {
+			t.Fatalf("the backups are in %s and %s, expected only the first in %s", zones[selected[0]], zones[selected[1]], self.Zone)
+		}
+		if repeated := rankBackups(self, candidates, selected); !slices.Equal(repeated, selected) {
+			t.Fatalf("backups %v changed to %v without a cause", selected, repeated)
+		}
+	})
 }

@@ -1,16 +1,15 @@
 // Package public serves published services to unmodified clients.
 //
-// A Server listens on one port of its gateway's public address for each service. It replicates a
+// A Server accepts on one port of its gateway's public address for each service. It replicates a
 // SYN's 4-tuple to two other gateways before the kernel answers, chooses a backend and hands the socket
 // to an event loop. It is also the backup of other gateways: after a verdict it takes over the dead
 // gateway's address and resets its clients, which have no heartbeat to tell them.
 package public
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"log/slog"
 	"net/netip"
 	"os"
 	"slices"
@@ -28,7 +27,7 @@ import (
 
 const (
 	tickInterval = 50 * time.Millisecond
-	// reviewInterval is the period at which listeners and health checks are reviewed without a change.
+	// reviewInterval is the period at which ports and health checks are reviewed without a change.
 	reviewInterval = 250 * time.Millisecond
 )
 
@@ -53,7 +52,7 @@ type Gateway interface {
 
 // Config describes a Server.
 type Config struct {
-	// Settings are valid and have an address.
+	// Settings are valid and have an address. Their MaxListenerCount is a result of CountDescriptors.
 	Settings      Settings
 	Gateway       Gateway
 	Mesh          *mesh.Mesh
@@ -73,7 +72,7 @@ type Server struct {
 	replicator replicator
 	keeper     addressKeeper
 	claim      addressClaim
-	checks     checkLimiter
+	health     *healthMonitor
 	workers    sync.WaitGroup
 	ports      atomic.Pointer[[]byte]
 	// synSocket captures and releases SYNs.
@@ -82,14 +81,18 @@ type Server struct {
 	// reviewRequests has capacity one and is never closed.
 	reviewRequests chan struct{}
 
-	servicesMutex sync.Mutex
-	services      map[uint16]*publishedService
-	listenerCount int
-	// closedPorts holds the ports whose listeners have closed since the last review.
-	closedPorts map[uint16]bool
-	// isBypassed is set while the listeners accept every SYN, which lasts until bypassEnd.
+	// These belong to Run.
+	listeners *listenerSet
+	// isListening is set while listeners follows the published ports.
+	isListening bool
+	// isBypassed is set while the listener accepts every SYN, which lasts until bypassEnd.
 	isBypassed bool
 	bypassEnd  time.Duration
+
+	servicesMutex sync.Mutex
+	services      map[uint16]*publishedService
+	// changedPorts holds the ports of the records since the last review, and whether each is published.
+	changedPorts map[uint16]bool
 
 	protectedMutex sync.Mutex
 	protected      map[model.IncarnationID]*protectedGateway
@@ -97,10 +100,6 @@ type Server struct {
 
 type publishedService struct {
 	pool atomic.Pointer[pool]
-	// listener is nil while the gateway is unavailable, so that the kernel answers a SYN with RST.
-	listener  *os.File
-	closedAt  time.Duration
-	hasWarned bool
 }
 
 // NewServer returns a Server, on which the caller must call Run. It fails without the capabilities for a takeover.
@@ -108,7 +107,7 @@ func NewServer(config Config) (*Server, error) {
 	server := &Server{
 		config: config, address: netip.MustParseAddr(config.Settings.Address),
 		services: map[uint16]*publishedService{}, reviewRequests: make(chan struct{}, 1), protected: map[model.IncarnationID]*protectedGateway{},
-		closedPorts: map[uint16]bool{},
+		changedPorts: map[uint16]bool{}, health: newHealthMonitor(model.IncarnationID(config.Registration.Incarnation), config.GetTime),
 	}
 	server.replicator.config, server.replicator.log.connections = &server.config, map[tuple]int{}
 	server.keeper = addressKeeper{interfaceName: config.Settings.Interface, ownAddress: server.address, owner: newOwnerID(model.IncarnationID(config.Registration.Incarnation))}
@@ -129,14 +128,25 @@ func NewServer(config Config) (*Server, error) {
 		server.keeper.closeSockets()
 		return nil, err
 	}
+	if server.listeners, err = newListenerSet(server.address, config.Settings.MaxListenerCount, config.ClientTimeout, config.GetTime); err != nil {
+		server.synSocket.Close()
+		server.keeper.closeSockets()
+		return nil, err
+	}
 	return server, nil
 }
 
-// GetPorts returns the bitmap of the ports that have a listener. The caller must not modify it.
+// GetPorts returns the bitmap of the open ports. The caller must not modify it.
 func (server *Server) GetPorts() []byte { return *server.ports.Load() }
 
 // ApplyPublication takes a record of the feed. Open sessions are not affected.
 func (server *Server) ApplyPublication(record *ovgatev1.PublicationRecord) {
+	server.health.setPool(server.updateService(record))
+	server.RequestReview()
+}
+
+// updateService returns the service of record, and its new pool unless it is deleted.
+func (server *Server) updateService(record *ovgatev1.PublicationRecord) (*publishedService, *pool) {
 	port := uint16(record.Publication.GetPublicPort())
 	server.servicesMutex.Lock()
 	defer server.servicesMutex.Unlock()
@@ -144,17 +154,24 @@ func (server *Server) ApplyPublication(record *ovgatev1.PublicationRecord) {
 	if service == nil {
 		service = &publishedService{}
 	}
-	if record.Deleted || port == 0 {
-		server.closeListener(port, service)
+	server.changedPorts[port] = !record.Deleted && port != 0
+	if !server.changedPorts[port] {
 		delete(server.services, port)
-	} else {
-		service.pool.Store(newPool(record, service.pool.Load()))
-		server.services[port] = service
+		return service, nil
 	}
-	server.RequestReview()
+	service.pool.Store(newPool(record, service.pool.Load()))
+	server.services[port] = service
+	return service, service.pool.Load()
 }
 
-// RequestReview makes Run open or close the listeners before its next periodic review.
+// findService returns the service that is published on port, or nil.
+func (server *Server) findService(port uint16) *publishedService {
+	server.servicesMutex.Lock()
+	defer server.servicesMutex.Unlock()
+	return server.services[port]
+}
+
+// RequestReview makes Run open or close the ports before its next periodic review.
 func (server *Server) RequestReview() {
 	select {
 	case server.reviewRequests <- struct{}{}:
@@ -168,9 +185,12 @@ func (server *Server) Run(ctx context.Context) {
 	defer server.workers.Wait()
 	defer server.synSocket.Close()
 	defer server.replicator.close()
+	defer server.listeners.poller.Close()
 	defer server.reviewServices(ctx, false)
 	server.workers.Go(func() { server.runTakeovers(ctx) })
 	server.workers.Go(server.captureSYNs)
+	server.workers.Go(server.acceptClients)
+	server.workers.Go(func() { server.runHealthChecks(ctx) })
 	for ticks, reviews := time.Tick(tickInterval), time.Tick(reviewInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -192,54 +212,48 @@ func (server *Server) listPeers() []*mesh.Peer {
 	return slices.DeleteFunc(server.config.Mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY), func(peer *mesh.Peer) bool { return peer.Registration.PublicAddress == "" })
 }
 
-// reviewServices opens or closes the listeners, and starts the health checks that are due.
-func (server *Server) reviewServices(ctx context.Context, isAvailable bool) {
-	server.servicesMutex.Lock()
-	defer server.servicesMutex.Unlock()
-	server.reviewBypass(server.config.GetTime())
-	var ports []byte
-	for port, service := range server.services {
-		if !isAvailable {
-			server.closeListener(port, service)
-		} else if service.listener == nil {
-			server.startListener(port, service)
+// runHealthChecks starts this gateway's checks and sends their results, until ctx ends.
+func (server *Server) runHealthChecks(ctx context.Context) {
+	for gateway := server.config.Gateway; ctx.Err() == nil; {
+		checks, reports := server.health.reviewChecks(gateway.LocateVM, gateway.CheckAvailability() == nil)
+		for _, peer := range server.listPeers() {
+			for _, report := range reports {
+				server.config.Mesh.Send(peer, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_HealthReport{HealthReport: report}})
+			}
 		}
-		if service.listener == nil {
-			continue
-		}
-		ports = append(ports, make([]byte, max(0, int(port/8)+1-len(ports)))...)
-		ports[port/8] |= 1 << (port % 8)
-		for _, request := range service.pool.Load().takeDueChecks(server.config.Gateway.LocateVM, &server.checks, server.config.GetTime()) {
-			server.config.Gateway.CheckHealth(request)
-		}
+		startChecksEvenly(ctx, checks, gateway.CheckHealth)
 	}
+}
+
+// reviewServices opens or closes the ports. While isAvailable stays the same, its work follows the changed records.
+func (server *Server) reviewServices(ctx context.Context, isAvailable bool) {
+	server.reviewBypass(server.config.GetTime())
+	if isAvailable {
+		for port, isPublished := range server.takeChangedPorts(!server.isListening) {
+			server.listeners.setPublished(port, isPublished)
+		}
+		if server.listeners.openQueuedPorts(getListenerFilter(server.isBypassed)) {
+			server.RequestReview()
+		}
+	} else if server.isListening {
+		server.listeners.closeAllPorts()
+	}
+	server.isListening = isAvailable
 	server.resetAbortedHandshakes(ctx)
-	if !slices.Equal(*server.ports.Swap(&ports), ports) {
+	if ports := server.listeners.getBitmap(); !bytes.Equal(server.GetPorts(), ports) {
+		server.ports.Store(new(slices.Clone(ports)))
 		server.config.OnPortsChanged()
 	}
 }
 
-func (server *Server) startListener(port uint16, service *publishedService) {
-	var listener *os.File
-	var err error
-	if limit := server.config.Settings.MaxListenerCount; server.listenerCount >= limit {
-		err = fmt.Errorf("all %d descriptors of public-listeners are in use", limit)
-	} else if listener, err = openListener(netip.AddrPortFrom(server.address, port), server.config.ClientTimeout, getListenerFilter(server.isBypassed)); err == nil {
-		service.listener = listener
-		server.listenerCount++
-		server.workers.Go(func() { server.acceptClients(service, listener) })
+func (server *Server) takeChangedPorts(includesAll bool) (changes map[uint16]bool) {
+	server.servicesMutex.Lock()
+	defer server.servicesMutex.Unlock()
+	changes, server.changedPorts = server.changedPorts, map[uint16]bool{}
+	if includesAll {
+		for port := range server.services {
+			changes[port] = true
+		}
 	}
-	if err != nil && !service.hasWarned {
-		slog.Warn("published service not served", "port", port, "error", err)
-	}
-	service.hasWarned = err != nil
-}
-
-func (server *Server) closeListener(port uint16, service *publishedService) {
-	if service.listener != nil {
-		service.listener.Close()
-		service.listener, service.closedAt = nil, server.config.GetTime()
-		server.listenerCount--
-		server.closedPorts[port] = true
-	}
+	return changes
 }

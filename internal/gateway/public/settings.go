@@ -1,7 +1,9 @@
 package public
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 
@@ -10,21 +12,25 @@ import (
 	"github.com/ovgate/ovgate/internal/daemon"
 )
 
-// DefaultMaxListenerCount is the default of Settings.MaxListenerCount.
-const DefaultMaxListenerCount = 1024
+const (
+	// By default, listeners get one descriptor in listenerDescriptorRatio, and at least minDefaultListenerCount.
+	listenerDescriptorRatio = 16
+	minDefaultListenerCount = 1024
+)
 
 // Settings are the operator's choices. Without an Address, the gateway serves no published service.
 type Settings struct {
-	Address          string `yaml:"public-address"`
-	Interface        string `yaml:"public-interface"`
-	MaxListenerCount int    `yaml:"public-listeners"`
+	Address   string `yaml:"public-address"`
+	Interface string `yaml:"public-interface"`
+	// MaxListenerCount is derived from the descriptor limit if it is 0.
+	MaxListenerCount int `yaml:"public-listeners"`
 }
 
 // AddFlags defines the flags, with the current values as the defaults.
 func (settings *Settings) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&settings.Address, "public-address", settings.Address, "IPv4 `address` of this process for published services; another gateway takes it over after a failure (default: none)")
 	flags.StringVar(&settings.Interface, "public-interface", settings.Interface, "network `interface` to which the gateway adds public addresses; not needed for loopback addresses")
-	flags.IntVar(&settings.MaxListenerCount, "public-listeners", settings.MaxListenerCount, "descriptors that are reserved for published services, one for each")
+	flags.IntVar(&settings.MaxListenerCount, "public-listeners", settings.MaxListenerCount, "descriptors that are reserved for public ports, one for each (default: a sixteenth of the descriptor limit, and at least 1024)")
 }
 
 // Validate checks the settings.
@@ -36,15 +42,16 @@ func (settings *Settings) Validate(validator *daemon.Validator) {
 	_, err := net.InterfaceByName(settings.Interface)
 	validator.Require(address.Is4() && !address.IsUnspecified(), "public-address", settings.Address, "an IPv4 address")
 	validator.Require(err == nil || settings.Interface == "" && address.IsLoopback(), "public-interface", settings.Interface, "the name of this machine's interface for public-address")
-	validator.Require(settings.MaxListenerCount > 0, "public-listeners", fmt.Sprint(settings.MaxListenerCount), "a positive number")
+	validator.Require(settings.MaxListenerCount >= 0, "public-listeners", fmt.Sprint(settings.MaxListenerCount), "a positive number, or 0 for the default")
 }
 
-// CountDescriptors returns the number of descriptors that sessions cannot use.
-func (settings *Settings) CountDescriptors() int {
+// CountDescriptors returns how many of descriptorLimit descriptors the listeners may have, and sessions cannot use.
+func (settings *Settings) CountDescriptors(descriptorLimit int) int {
 	if settings.Address == "" {
 		return 0
 	}
-	return settings.MaxListenerCount
+	count := cmp.Or(settings.MaxListenerCount, max(descriptorLimit/listenerDescriptorRatio, minDefaultListenerCount))
+	return min(count, descriptorLimit/2, math.MaxUint16)
 }
 
 // CheckMachine fails if a Server would lack a capability or a suitable interface. It changes nothing, so it

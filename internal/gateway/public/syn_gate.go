@@ -34,8 +34,6 @@ const (
 	maxBacklogSYNCount = 1 << 14
 	// floodBypassDuration is how long a SYN flood leaves all SYNs to the kernel and its SYN cookies.
 	floodBypassDuration = 2 * handshakeGenerationDuration
-	// closedListenerGracePeriod lets a SYN that was dropped just before its listener closed get a RST.
-	closedListenerGracePeriod = time.Second
 
 	dropPacket, acceptPacket = 0, math.MaxUint32
 )
@@ -136,12 +134,9 @@ func (server *Server) captureSYNs() {
 // selectServedSYNs removes the SYNs for other ports, which the kernel has answered.
 func (server *Server) selectServedSYNs(syns []heldSYN) []heldSYN {
 	now := server.config.GetTime()
-	server.servicesMutex.Lock()
-	defer server.servicesMutex.Unlock()
 	return slices.DeleteFunc(syns, func(syn heldSYN) bool {
 		_, _, port := syn.tuple.getParts()
-		service := server.services[port]
-		return service == nil || service.listener == nil && now >= service.closedAt+closedListenerGracePeriod
+		return !server.listeners.isGated(port, now)
 	})
 }
 
@@ -164,9 +159,7 @@ func (server *Server) refuseExcessSYNs(syns []heldSYN, limiter *rate.Limiter) []
 
 // getPortTenant returns the tenant of the service on a public port, or "".
 func (server *Server) getPortTenant(port uint16) string {
-	server.servicesMutex.Lock()
-	defer server.servicesMutex.Unlock()
-	if service := server.services[port]; service != nil {
+	if service := server.findService(port); service != nil {
 		return service.pool.Load().record.Tenant
 	}
 	return ""
@@ -176,7 +169,7 @@ func (server *Server) releaseSYN(syn heldSYN) {
 	sendPacket(server.synSocket, syn.data, server.address.As4())
 }
 
-// reviewBypass starts or ends the bypass of the gate. The caller holds servicesMutex.
+// reviewBypass starts or ends the bypass of the gate.
 func (server *Server) reviewBypass(now time.Duration) {
 	wasBypassed := server.isBypassed
 	if server.isFlooded.Swap(false) && !wasBypassed {
@@ -190,13 +183,7 @@ func (server *Server) reviewBypass(now time.Duration) {
 	}
 	server.isBypassed = isBypassed
 	// The raw socket captures before the first listener drops, and until the last one accepts.
-	problems := []error{replaceFilter(server.synSocket, getCaptureFilter(false))}
-	for _, service := range server.services {
-		if service.listener != nil {
-			problems = append(problems, replaceFilter(service.listener, getListenerFilter(isBypassed)))
-		}
-	}
-	err := errors.Join(problems...)
+	err := errors.Join(replaceFilter(server.synSocket, getCaptureFilter(false)), server.listeners.replaceFilters(getListenerFilter(isBypassed)))
 	if err == nil {
 		err = replaceFilter(server.synSocket, getCaptureFilter(isBypassed))
 	}
