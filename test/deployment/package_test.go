@@ -15,7 +15,7 @@ import (
 	"github.com/ovgate/ovgate/test/testenv"
 )
 
-// mainJobScript is the README's example.
+// mainJobScript carries a session through a migration.
 const mainJobScript = `
 trap 'ovgate-sim down >&2' EXIT
 ovgate-sim up --controls 1 --gateways 1 --hosts 2 --detach >&2
