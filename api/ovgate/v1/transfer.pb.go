@@ -661,7 +661,9 @@ type SessionSnapshot struct {
 	MigrationCount uint32           `protobuf:"varint,10,opt,name=migration_count,json=migrationCount,proto3" json:"migration_count,omitempty"`
 	Streams        *StreamsSnapshot `protobuf:"bytes,11,opt,name=streams,proto3" json:"streams,omitempty"`
 	// Absent once the guest's connection has closed.
-	Guest         *ConnectionSnapshot `protobuf:"bytes,12,opt,name=guest,proto3" json:"guest,omitempty"`
+	Guest *ConnectionSnapshot `protobuf:"bytes,12,opt,name=guest,proto3" json:"guest,omitempty"`
+	// Set in place of attach_key for a published session, which moves only within a machine.
+	PlainClient   *PlainClientSnapshot `protobuf:"bytes,265,opt,name=plain_client,json=plainClient,proto3" json:"plain_client,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +782,264 @@ func (x *SessionSnapshot) GetGuest() *ConnectionSnapshot {
 	return nil
 }
 
+func (x *SessionSnapshot) GetPlainClient() *PlainClientSnapshot {
+	if x != nil {
+		return x.PlainClient
+	}
+	return nil
+}
+
+// PlainClientSnapshot is what a plain client leg keeps outside its socket. The fields have the names of those there.
+type PlainClientSnapshot struct {
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	Unsent                  []byte                 `protobuf:"bytes,1,opt,name=unsent,proto3" json:"unsent,omitempty"`
+	WriteErrno              uint32                 `protobuf:"varint,2,opt,name=write_errno,json=writeErrno,proto3" json:"write_errno,omitempty"`
+	IsFinishing             bool                   `protobuf:"varint,3,opt,name=is_finishing,json=isFinishing,proto3" json:"is_finishing,omitempty"`
+	IsFinDue                bool                   `protobuf:"varint,4,opt,name=is_fin_due,json=isFinDue,proto3" json:"is_fin_due,omitempty"`
+	IsReadable              bool                   `protobuf:"varint,5,opt,name=is_readable,json=isReadable,proto3" json:"is_readable,omitempty"`
+	MustReadUntilEmpty      bool                   `protobuf:"varint,6,opt,name=must_read_until_empty,json=mustReadUntilEmpty,proto3" json:"must_read_until_empty,omitempty"`
+	IsRtoCapped             bool                   `protobuf:"varint,7,opt,name=is_rto_capped,json=isRtoCapped,proto3" json:"is_rto_capped,omitempty"`
+	ReadCredit              int32                  `protobuf:"zigzag32,8,opt,name=read_credit,json=readCredit,proto3" json:"read_credit,omitempty"`
+	HasReadEof              bool                   `protobuf:"varint,9,opt,name=has_read_eof,json=hasReadEof,proto3" json:"has_read_eof,omitempty"`
+	IsClientLost            bool                   `protobuf:"varint,10,opt,name=is_client_lost,json=isClientLost,proto3" json:"is_client_lost,omitempty"`
+	BufferShare             uint32                 `protobuf:"varint,11,opt,name=buffer_share,json=bufferShare,proto3" json:"buffer_share,omitempty"`
+	BufferOverhead          uint32                 `protobuf:"varint,12,opt,name=buffer_overhead,json=bufferOverhead,proto3" json:"buffer_overhead,omitempty"`
+	IsCompacting            bool                   `protobuf:"varint,13,opt,name=is_compacting,json=isCompacting,proto3" json:"is_compacting,omitempty"`
+	IsLocked                bool                   `protobuf:"varint,14,opt,name=is_locked,json=isLocked,proto3" json:"is_locked,omitempty"`
+	IsClamped               bool                   `protobuf:"varint,15,opt,name=is_clamped,json=isClamped,proto3" json:"is_clamped,omitempty"`
+	WindowExtension         uint32                 `protobuf:"varint,16,opt,name=window_extension,json=windowExtension,proto3" json:"window_extension,omitempty"`
+	ReservedWindowExtension uint32                 `protobuf:"varint,17,opt,name=reserved_window_extension,json=reservedWindowExtension,proto3" json:"reserved_window_extension,omitempty"`
+	// Absent unless an ACK has been injected for the present output.
+	HiddenSilence   *HiddenSilenceSnapshot `protobuf:"bytes,18,opt,name=hidden_silence,json=hiddenSilence,proto3" json:"hidden_silence,omitempty"`
+	CoveredAckCount uint32                 `protobuf:"fixed32,19,opt,name=covered_ack_count,json=coveredAckCount,proto3" json:"covered_ack_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PlainClientSnapshot) Reset() {
+	*x = PlainClientSnapshot{}
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlainClientSnapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlainClientSnapshot) ProtoMessage() {}
+
+func (x *PlainClientSnapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlainClientSnapshot.ProtoReflect.Descriptor instead.
+func (*PlainClientSnapshot) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PlainClientSnapshot) GetUnsent() []byte {
+	if x != nil {
+		return x.Unsent
+	}
+	return nil
+}
+
+func (x *PlainClientSnapshot) GetWriteErrno() uint32 {
+	if x != nil {
+		return x.WriteErrno
+	}
+	return 0
+}
+
+func (x *PlainClientSnapshot) GetIsFinishing() bool {
+	if x != nil {
+		return x.IsFinishing
+	}
+	return false
+}
+
+func (x *PlainClientSnapshot) GetIsFinDue() bool {
+	if x != nil {
+		return x.IsFinDue
+	}
+	return false
+}
+
+func (x *PlainClientSnapshot) GetIsReadable() bool {
+	if x != nil {
+		return x.IsReadable
+	}
+	return false
+}
+
+func (x *PlainClientSnapshot) GetMustReadUntilEmpty() bool {
+	if x != nil {
+		return x.MustReadUntilEmpty
+	}
+	return false
+}
+
+func (x *PlainClientSnapshot) GetIsRtoCapped() bool {
+	if x != nil {
+		return x.IsRtoCapped
+	}
+	return false
+}
+
+func (x *PlainClientSnapshot) GetReadCredit() int32 {
+	if x != nil {
+		return x.ReadCredit
+	}
+	return 0
+}
+
+func (x *PlainClientSnapshot) GetHasReadEof() bool {
+	if x != nil {
+		return x.HasReadEof
+	}
+	return false
+}
+
+func (x *PlainClientSnapshot) GetIsClientLost() bool {
+	if x != nil {
+		return x.IsClientLost
+	}
+	return false
+}
+
+func (x *PlainClientSnapshot) GetBufferShare() uint32 {
+	if x != nil {
+		return x.BufferShare
+	}
+	return 0
+}
+
+func (x *PlainClientSnapshot) GetBufferOverhead() uint32 {
+	if x != nil {
+		return x.BufferOverhead
+	}
+	return 0
+}
+
+func (x *PlainClientSnapshot) GetIsCompacting() bool {
+	if x != nil {
+		return x.IsCompacting
+	}
+	return false
+}
+
+func (x *PlainClientSnapshot) GetIsLocked() bool {
+	if x != nil {
+		return x.IsLocked
+	}
+	return false
+}
+
+func (x *PlainClientSnapshot) GetIsClamped() bool {
+	if x != nil {
+		return x.IsClamped
+	}
+	return false
+}
+
+func (x *PlainClientSnapshot) GetWindowExtension() uint32 {
+	if x != nil {
+		return x.WindowExtension
+	}
+	return 0
+}
+
+func (x *PlainClientSnapshot) GetReservedWindowExtension() uint32 {
+	if x != nil {
+		return x.ReservedWindowExtension
+	}
+	return 0
+}
+
+func (x *PlainClientSnapshot) GetHiddenSilence() *HiddenSilenceSnapshot {
+	if x != nil {
+		return x.HiddenSilence
+	}
+	return nil
+}
+
+func (x *PlainClientSnapshot) GetCoveredAckCount() uint32 {
+	if x != nil {
+		return x.CoveredAckCount
+	}
+	return 0
+}
+
+// HiddenSilenceSnapshot holds what an injected ACK has erased from TCP_INFO.
+type HiddenSilenceSnapshot struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AnswerAgeNs    int64                  `protobuf:"varint,1,opt,name=answer_age_ns,json=answerAgeNs,proto3" json:"answer_age_ns,omitempty"`
+	InjectionAgeNs int64                  `protobuf:"varint,2,opt,name=injection_age_ns,json=injectionAgeNs,proto3" json:"injection_age_ns,omitempty"`
+	WasUnreachable bool                   `protobuf:"varint,3,opt,name=was_unreachable,json=wasUnreachable,proto3" json:"was_unreachable,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HiddenSilenceSnapshot) Reset() {
+	*x = HiddenSilenceSnapshot{}
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HiddenSilenceSnapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HiddenSilenceSnapshot) ProtoMessage() {}
+
+func (x *HiddenSilenceSnapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HiddenSilenceSnapshot.ProtoReflect.Descriptor instead.
+func (*HiddenSilenceSnapshot) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HiddenSilenceSnapshot) GetAnswerAgeNs() int64 {
+	if x != nil {
+		return x.AnswerAgeNs
+	}
+	return 0
+}
+
+func (x *HiddenSilenceSnapshot) GetInjectionAgeNs() int64 {
+	if x != nil {
+		return x.InjectionAgeNs
+	}
+	return 0
+}
+
+func (x *HiddenSilenceSnapshot) GetWasUnreachable() bool {
+	if x != nil {
+		return x.WasUnreachable
+	}
+	return false
+}
+
 // StreamsSnapshot is a session.Session.
 type StreamsSnapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -800,14 +1060,16 @@ type StreamsSnapshot struct {
 	OutputReservation  uint32             `protobuf:"varint,14,opt,name=output_reservation,json=outputReservation,proto3" json:"output_reservation,omitempty"`
 	WithheldWindow     uint32             `protobuf:"varint,15,opt,name=withheld_window,json=withheldWindow,proto3" json:"withheld_window,omitempty"`
 	// Absent if the session no longer waits for its client.
-	Attachment    *AttachmentSnapshot `protobuf:"bytes,16,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	Attachment *AttachmentSnapshot `protobuf:"bytes,16,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	// Absent unless the session is published.
+	Published     *PublishedSnapshot `protobuf:"bytes,265,opt,name=published,proto3" json:"published,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamsSnapshot) Reset() {
 	*x = StreamsSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[9]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +1081,7 @@ func (x *StreamsSnapshot) String() string {
 func (*StreamsSnapshot) ProtoMessage() {}
 
 func (x *StreamsSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[9]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +1094,7 @@ func (x *StreamsSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamsSnapshot.ProtoReflect.Descriptor instead.
 func (*StreamsSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{9}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamsSnapshot) GetState() uint32 {
@@ -947,6 +1209,74 @@ func (x *StreamsSnapshot) GetAttachment() *AttachmentSnapshot {
 	return nil
 }
 
+func (x *StreamsSnapshot) GetPublished() *PublishedSnapshot {
+	if x != nil {
+		return x.Published
+	}
+	return nil
+}
+
+// PublishedSnapshot is the part of a session.Session that describes a plain client's socket.
+type PublishedSnapshot struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	InputReservation  uint32                 `protobuf:"varint,1,opt,name=input_reservation,json=inputReservation,proto3" json:"input_reservation,omitempty"`
+	WindowReservation uint32                 `protobuf:"varint,2,opt,name=window_reservation,json=windowReservation,proto3" json:"window_reservation,omitempty"`
+	TakenCount        uint32                 `protobuf:"fixed32,3,opt,name=taken_count,json=takenCount,proto3" json:"taken_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *PublishedSnapshot) Reset() {
+	*x = PublishedSnapshot{}
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishedSnapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishedSnapshot) ProtoMessage() {}
+
+func (x *PublishedSnapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishedSnapshot.ProtoReflect.Descriptor instead.
+func (*PublishedSnapshot) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PublishedSnapshot) GetInputReservation() uint32 {
+	if x != nil {
+		return x.InputReservation
+	}
+	return 0
+}
+
+func (x *PublishedSnapshot) GetWindowReservation() uint32 {
+	if x != nil {
+		return x.WindowReservation
+	}
+	return 0
+}
+
+func (x *PublishedSnapshot) GetTakenCount() uint32 {
+	if x != nil {
+		return x.TakenCount
+	}
+	return 0
+}
+
 // AttachmentSnapshot describes a session's wait for its client's next connection.
 type AttachmentSnapshot struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -966,7 +1296,7 @@ type AttachmentSnapshot struct {
 
 func (x *AttachmentSnapshot) Reset() {
 	*x = AttachmentSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[10]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1308,7 @@ func (x *AttachmentSnapshot) String() string {
 func (*AttachmentSnapshot) ProtoMessage() {}
 
 func (x *AttachmentSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[10]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1321,7 @@ func (x *AttachmentSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachmentSnapshot.ProtoReflect.Descriptor instead.
 func (*AttachmentSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{10}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AttachmentSnapshot) GetCounter() uint64 {
@@ -1062,7 +1392,7 @@ type DirectionSnapshot struct {
 
 func (x *DirectionSnapshot) Reset() {
 	*x = DirectionSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[11]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1404,7 @@ func (x *DirectionSnapshot) String() string {
 func (*DirectionSnapshot) ProtoMessage() {}
 
 func (x *DirectionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[11]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1417,7 @@ func (x *DirectionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectionSnapshot.ProtoReflect.Descriptor instead.
 func (*DirectionSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{11}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DirectionSnapshot) GetReceiver() *ReceiverSnapshot {
@@ -1125,7 +1455,7 @@ type ReceiverSnapshot struct {
 
 func (x *ReceiverSnapshot) Reset() {
 	*x = ReceiverSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[12]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1467,7 @@ func (x *ReceiverSnapshot) String() string {
 func (*ReceiverSnapshot) ProtoMessage() {}
 
 func (x *ReceiverSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[12]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1480,7 @@ func (x *ReceiverSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiverSnapshot.ProtoReflect.Descriptor instead.
 func (*ReceiverSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReceiverSnapshot) GetOffset() uint64 {
@@ -1204,7 +1534,7 @@ type SenderSnapshot struct {
 
 func (x *SenderSnapshot) Reset() {
 	*x = SenderSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[13]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1546,7 @@ func (x *SenderSnapshot) String() string {
 func (*SenderSnapshot) ProtoMessage() {}
 
 func (x *SenderSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[13]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1559,7 @@ func (x *SenderSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SenderSnapshot.ProtoReflect.Descriptor instead.
 func (*SenderSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SenderSnapshot) GetConfirmedOffset() uint64 {
@@ -1302,7 +1632,7 @@ type ConnectionSnapshot struct {
 
 func (x *ConnectionSnapshot) Reset() {
 	*x = ConnectionSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[14]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1644,7 @@ func (x *ConnectionSnapshot) String() string {
 func (*ConnectionSnapshot) ProtoMessage() {}
 
 func (x *ConnectionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[14]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1657,7 @@ func (x *ConnectionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionSnapshot.ProtoReflect.Descriptor instead.
 func (*ConnectionSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{14}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConnectionSnapshot) GetHasSack() bool {
@@ -1476,7 +1806,7 @@ type SendSnapshot struct {
 
 func (x *SendSnapshot) Reset() {
 	*x = SendSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[15]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1818,7 @@ func (x *SendSnapshot) String() string {
 func (*SendSnapshot) ProtoMessage() {}
 
 func (x *SendSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[15]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1831,7 @@ func (x *SendSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendSnapshot.ProtoReflect.Descriptor instead.
 func (*SendSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SendSnapshot) GetUnacknowledged() uint32 {
@@ -1647,7 +1977,7 @@ type ReceiveSnapshot struct {
 
 func (x *ReceiveSnapshot) Reset() {
 	*x = ReceiveSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[16]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1989,7 @@ func (x *ReceiveSnapshot) String() string {
 func (*ReceiveSnapshot) ProtoMessage() {}
 
 func (x *ReceiveSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[16]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +2002,7 @@ func (x *ReceiveSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiveSnapshot.ProtoReflect.Descriptor instead.
 func (*ReceiveSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReceiveSnapshot) GetFirst() uint32 {
@@ -1778,7 +2108,7 @@ type FragmentSnapshot struct {
 
 func (x *FragmentSnapshot) Reset() {
 	*x = FragmentSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[17]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +2120,7 @@ func (x *FragmentSnapshot) String() string {
 func (*FragmentSnapshot) ProtoMessage() {}
 
 func (x *FragmentSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[17]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +2133,7 @@ func (x *FragmentSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentSnapshot.ProtoReflect.Descriptor instead.
 func (*FragmentSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FragmentSnapshot) GetOffset() uint32 {
@@ -1840,7 +2170,7 @@ type GuestWriteSnapshot struct {
 
 func (x *GuestWriteSnapshot) Reset() {
 	*x = GuestWriteSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[18]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2182,7 @@ func (x *GuestWriteSnapshot) String() string {
 func (*GuestWriteSnapshot) ProtoMessage() {}
 
 func (x *GuestWriteSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[18]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2195,7 @@ func (x *GuestWriteSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestWriteSnapshot.ProtoReflect.Descriptor instead.
 func (*GuestWriteSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GuestWriteSnapshot) GetStart() uint32 {
@@ -1985,7 +2315,7 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\x15TransferCapacityQuery\"c\n" +
 	"\x10TransferCapacity\x12,\n" +
 	"\x12free_session_count\x18\x01 \x01(\rR\x10freeSessionCount\x12!\n" +
-	"\fsilent_hosts\x18\x02 \x03(\tR\vsilentHosts\"\xba\x03\n" +
+	"\fsilent_hosts\x18\x02 \x03(\tR\vsilentHosts\"\xfe\x03\n" +
 	"\x0fSessionSnapshot\x12 \n" +
 	"\ffrozen_at_ns\x18\x01 \x01(\x03R\n" +
 	"frozenAtNs\x12\x16\n" +
@@ -2001,7 +2331,39 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\x0fmigration_count\x18\n" +
 	" \x01(\rR\x0emigrationCount\x124\n" +
 	"\astreams\x18\v \x01(\v2\x1a.ovgate.v1.StreamsSnapshotR\astreams\x123\n" +
-	"\x05guest\x18\f \x01(\v2\x1d.ovgate.v1.ConnectionSnapshotR\x05guest\"\xd1\x05\n" +
+	"\x05guest\x18\f \x01(\v2\x1d.ovgate.v1.ConnectionSnapshotR\x05guest\x12B\n" +
+	"\fplain_client\x18\x89\x02 \x01(\v2\x1e.ovgate.v1.PlainClientSnapshotR\vplainClient\"\xf9\x05\n" +
+	"\x13PlainClientSnapshot\x12\x16\n" +
+	"\x06unsent\x18\x01 \x01(\fR\x06unsent\x12\x1f\n" +
+	"\vwrite_errno\x18\x02 \x01(\rR\n" +
+	"writeErrno\x12!\n" +
+	"\fis_finishing\x18\x03 \x01(\bR\visFinishing\x12\x1c\n" +
+	"\n" +
+	"is_fin_due\x18\x04 \x01(\bR\bisFinDue\x12\x1f\n" +
+	"\vis_readable\x18\x05 \x01(\bR\n" +
+	"isReadable\x121\n" +
+	"\x15must_read_until_empty\x18\x06 \x01(\bR\x12mustReadUntilEmpty\x12\"\n" +
+	"\ris_rto_capped\x18\a \x01(\bR\visRtoCapped\x12\x1f\n" +
+	"\vread_credit\x18\b \x01(\x11R\n" +
+	"readCredit\x12 \n" +
+	"\fhas_read_eof\x18\t \x01(\bR\n" +
+	"hasReadEof\x12$\n" +
+	"\x0eis_client_lost\x18\n" +
+	" \x01(\bR\fisClientLost\x12!\n" +
+	"\fbuffer_share\x18\v \x01(\rR\vbufferShare\x12'\n" +
+	"\x0fbuffer_overhead\x18\f \x01(\rR\x0ebufferOverhead\x12#\n" +
+	"\ris_compacting\x18\r \x01(\bR\fisCompacting\x12\x1b\n" +
+	"\tis_locked\x18\x0e \x01(\bR\bisLocked\x12\x1d\n" +
+	"\n" +
+	"is_clamped\x18\x0f \x01(\bR\tisClamped\x12)\n" +
+	"\x10window_extension\x18\x10 \x01(\rR\x0fwindowExtension\x12:\n" +
+	"\x19reserved_window_extension\x18\x11 \x01(\rR\x17reservedWindowExtension\x12G\n" +
+	"\x0ehidden_silence\x18\x12 \x01(\v2 .ovgate.v1.HiddenSilenceSnapshotR\rhiddenSilence\x12*\n" +
+	"\x11covered_ack_count\x18\x13 \x01(\aR\x0fcoveredAckCount\"\x8e\x01\n" +
+	"\x15HiddenSilenceSnapshot\x12\"\n" +
+	"\ranswer_age_ns\x18\x01 \x01(\x03R\vanswerAgeNs\x12(\n" +
+	"\x10injection_age_ns\x18\x02 \x01(\x03R\x0einjectionAgeNs\x12'\n" +
+	"\x0fwas_unreachable\x18\x03 \x01(\bR\x0ewasUnreachable\"\x8e\x06\n" +
 	"\x0fStreamsSnapshot\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\rR\x05state\x12$\n" +
 	"\x0edeadline_at_ns\x18\x02 \x01(\x03R\fdeadlineAtNs\x12\x16\n" +
@@ -2022,7 +2384,13 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\x0fwithheld_window\x18\x0f \x01(\rR\x0ewithheldWindow\x12=\n" +
 	"\n" +
 	"attachment\x18\x10 \x01(\v2\x1d.ovgate.v1.AttachmentSnapshotR\n" +
-	"attachment\"\xb1\x02\n" +
+	"attachment\x12;\n" +
+	"\tpublished\x18\x89\x02 \x01(\v2\x1c.ovgate.v1.PublishedSnapshotR\tpublished\"\x90\x01\n" +
+	"\x11PublishedSnapshot\x12+\n" +
+	"\x11input_reservation\x18\x01 \x01(\rR\x10inputReservation\x12-\n" +
+	"\x12window_reservation\x18\x02 \x01(\rR\x11windowReservation\x12\x1f\n" +
+	"\vtaken_count\x18\x03 \x01(\aR\n" +
+	"takenCount\"\xb1\x02\n" +
 	"\x12AttachmentSnapshot\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12+\n" +
 	"\x12silent_since_at_ns\x18\x02 \x01(\x03R\x0fsilentSinceAtNs\x12$\n" +
@@ -2155,7 +2523,7 @@ func file_ovgate_v1_transfer_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_transfer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ovgate_v1_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_ovgate_v1_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_ovgate_v1_transfer_proto_goTypes = []any{
 	(TransferStepKind)(0),         // 0: ovgate.v1.TransferStepKind
 	(*TransferHello)(nil),         // 1: ovgate.v1.TransferHello
@@ -2167,18 +2535,21 @@ var file_ovgate_v1_transfer_proto_goTypes = []any{
 	(*TransferCapacityQuery)(nil), // 7: ovgate.v1.TransferCapacityQuery
 	(*TransferCapacity)(nil),      // 8: ovgate.v1.TransferCapacity
 	(*SessionSnapshot)(nil),       // 9: ovgate.v1.SessionSnapshot
-	(*StreamsSnapshot)(nil),       // 10: ovgate.v1.StreamsSnapshot
-	(*AttachmentSnapshot)(nil),    // 11: ovgate.v1.AttachmentSnapshot
-	(*DirectionSnapshot)(nil),     // 12: ovgate.v1.DirectionSnapshot
-	(*ReceiverSnapshot)(nil),      // 13: ovgate.v1.ReceiverSnapshot
-	(*SenderSnapshot)(nil),        // 14: ovgate.v1.SenderSnapshot
-	(*ConnectionSnapshot)(nil),    // 15: ovgate.v1.ConnectionSnapshot
-	(*SendSnapshot)(nil),          // 16: ovgate.v1.SendSnapshot
-	(*ReceiveSnapshot)(nil),       // 17: ovgate.v1.ReceiveSnapshot
-	(*FragmentSnapshot)(nil),      // 18: ovgate.v1.FragmentSnapshot
-	(*GuestWriteSnapshot)(nil),    // 19: ovgate.v1.GuestWriteSnapshot
-	(*Target)(nil),                // 20: ovgate.v1.Target
-	(*Failure)(nil),               // 21: ovgate.v1.Failure
+	(*PlainClientSnapshot)(nil),   // 10: ovgate.v1.PlainClientSnapshot
+	(*HiddenSilenceSnapshot)(nil), // 11: ovgate.v1.HiddenSilenceSnapshot
+	(*StreamsSnapshot)(nil),       // 12: ovgate.v1.StreamsSnapshot
+	(*PublishedSnapshot)(nil),     // 13: ovgate.v1.PublishedSnapshot
+	(*AttachmentSnapshot)(nil),    // 14: ovgate.v1.AttachmentSnapshot
+	(*DirectionSnapshot)(nil),     // 15: ovgate.v1.DirectionSnapshot
+	(*ReceiverSnapshot)(nil),      // 16: ovgate.v1.ReceiverSnapshot
+	(*SenderSnapshot)(nil),        // 17: ovgate.v1.SenderSnapshot
+	(*ConnectionSnapshot)(nil),    // 18: ovgate.v1.ConnectionSnapshot
+	(*SendSnapshot)(nil),          // 19: ovgate.v1.SendSnapshot
+	(*ReceiveSnapshot)(nil),       // 20: ovgate.v1.ReceiveSnapshot
+	(*FragmentSnapshot)(nil),      // 21: ovgate.v1.FragmentSnapshot
+	(*GuestWriteSnapshot)(nil),    // 22: ovgate.v1.GuestWriteSnapshot
+	(*Target)(nil),                // 23: ovgate.v1.Target
+	(*Failure)(nil),               // 24: ovgate.v1.Failure
 }
 var file_ovgate_v1_transfer_proto_depIdxs = []int32{
 	3,  // 0: ovgate.v1.TransferMessage.key:type_name -> ovgate.v1.TransferKey
@@ -2189,26 +2560,29 @@ var file_ovgate_v1_transfer_proto_depIdxs = []int32{
 	8,  // 5: ovgate.v1.TransferMessage.capacity:type_name -> ovgate.v1.TransferCapacity
 	9,  // 6: ovgate.v1.TransferStore.session:type_name -> ovgate.v1.SessionSnapshot
 	0,  // 7: ovgate.v1.TransferStep.kind:type_name -> ovgate.v1.TransferStepKind
-	20, // 8: ovgate.v1.SessionSnapshot.target:type_name -> ovgate.v1.Target
-	10, // 9: ovgate.v1.SessionSnapshot.streams:type_name -> ovgate.v1.StreamsSnapshot
-	15, // 10: ovgate.v1.SessionSnapshot.guest:type_name -> ovgate.v1.ConnectionSnapshot
-	21, // 11: ovgate.v1.StreamsSnapshot.guest_failure:type_name -> ovgate.v1.Failure
-	12, // 12: ovgate.v1.StreamsSnapshot.to_guest:type_name -> ovgate.v1.DirectionSnapshot
-	12, // 13: ovgate.v1.StreamsSnapshot.to_client:type_name -> ovgate.v1.DirectionSnapshot
-	14, // 14: ovgate.v1.StreamsSnapshot.output:type_name -> ovgate.v1.SenderSnapshot
-	11, // 15: ovgate.v1.StreamsSnapshot.attachment:type_name -> ovgate.v1.AttachmentSnapshot
-	21, // 16: ovgate.v1.AttachmentSnapshot.result:type_name -> ovgate.v1.Failure
-	21, // 17: ovgate.v1.AttachmentSnapshot.cause:type_name -> ovgate.v1.Failure
-	13, // 18: ovgate.v1.DirectionSnapshot.receiver:type_name -> ovgate.v1.ReceiverSnapshot
-	16, // 19: ovgate.v1.ConnectionSnapshot.send:type_name -> ovgate.v1.SendSnapshot
-	17, // 20: ovgate.v1.ConnectionSnapshot.receive:type_name -> ovgate.v1.ReceiveSnapshot
-	19, // 21: ovgate.v1.ConnectionSnapshot.write:type_name -> ovgate.v1.GuestWriteSnapshot
-	18, // 22: ovgate.v1.ReceiveSnapshot.fragments:type_name -> ovgate.v1.FragmentSnapshot
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	23, // 8: ovgate.v1.SessionSnapshot.target:type_name -> ovgate.v1.Target
+	12, // 9: ovgate.v1.SessionSnapshot.streams:type_name -> ovgate.v1.StreamsSnapshot
+	18, // 10: ovgate.v1.SessionSnapshot.guest:type_name -> ovgate.v1.ConnectionSnapshot
+	10, // 11: ovgate.v1.SessionSnapshot.plain_client:type_name -> ovgate.v1.PlainClientSnapshot
+	11, // 12: ovgate.v1.PlainClientSnapshot.hidden_silence:type_name -> ovgate.v1.HiddenSilenceSnapshot
+	24, // 13: ovgate.v1.StreamsSnapshot.guest_failure:type_name -> ovgate.v1.Failure
+	15, // 14: ovgate.v1.StreamsSnapshot.to_guest:type_name -> ovgate.v1.DirectionSnapshot
+	15, // 15: ovgate.v1.StreamsSnapshot.to_client:type_name -> ovgate.v1.DirectionSnapshot
+	17, // 16: ovgate.v1.StreamsSnapshot.output:type_name -> ovgate.v1.SenderSnapshot
+	14, // 17: ovgate.v1.StreamsSnapshot.attachment:type_name -> ovgate.v1.AttachmentSnapshot
+	13, // 18: ovgate.v1.StreamsSnapshot.published:type_name -> ovgate.v1.PublishedSnapshot
+	24, // 19: ovgate.v1.AttachmentSnapshot.result:type_name -> ovgate.v1.Failure
+	24, // 20: ovgate.v1.AttachmentSnapshot.cause:type_name -> ovgate.v1.Failure
+	16, // 21: ovgate.v1.DirectionSnapshot.receiver:type_name -> ovgate.v1.ReceiverSnapshot
+	19, // 22: ovgate.v1.ConnectionSnapshot.send:type_name -> ovgate.v1.SendSnapshot
+	20, // 23: ovgate.v1.ConnectionSnapshot.receive:type_name -> ovgate.v1.ReceiveSnapshot
+	22, // 24: ovgate.v1.ConnectionSnapshot.write:type_name -> ovgate.v1.GuestWriteSnapshot
+	21, // 25: ovgate.v1.ReceiveSnapshot.fragments:type_name -> ovgate.v1.FragmentSnapshot
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_transfer_proto_init() }
@@ -2226,14 +2600,14 @@ func file_ovgate_v1_transfer_proto_init() {
 		(*TransferMessage_CapacityQuery)(nil),
 		(*TransferMessage_Capacity)(nil),
 	}
-	file_ovgate_v1_transfer_proto_msgTypes[16].OneofWrappers = []any{}
+	file_ovgate_v1_transfer_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_transfer_proto_rawDesc), len(file_ovgate_v1_transfer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

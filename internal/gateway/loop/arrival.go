@@ -24,16 +24,20 @@ var errOwnership = errors.New("the session or its connection is in use here, or 
 
 // storeSession answers holder, unless the loop is stopping.
 func (all *transfers) storeSession(holder model.IncarnationID, key transfer.Key, store *ovgatev1.TransferStore) {
+	all.storeWithClient(holder, key, store, nil)
+}
+
+// storeWithClient takes over client if it reports true. That is nil unless the session is published.
+func (all *transfers) storeWithClient(holder model.IncarnationID, key transfer.Key, store *ovgatev1.TransferStore, client *PlainClient) (isStored bool) {
 	if all.loop.isStopping {
-		return
+		return false
 	}
-	s, err := all.importSession(key, store)
+	s, err := all.importSession(key, store, client)
 	record := transfer.Session{Key: key, Term: model.Term(store.GetTerm())}
 	if err == nil && s.guest != nil {
 		record.HasGuest = true
 		record.InitialSequence, _ = s.guest.conn.GetInitialSequence()
 	}
-	isStored := false
 	all.table.Store(holder, store.GetAttempt(), record, func() bool {
 		if err == nil {
 			err = all.AdmitTransfer(&s.request)
@@ -44,7 +48,7 @@ func (all *transfers) storeSession(holder model.IncarnationID, key transfer.Key,
 		return isStored
 	})
 	if isStored {
-		return
+		return true
 	}
 	if s != nil {
 		s.releaseImport()
@@ -53,10 +57,11 @@ func (all *transfers) storeSession(holder model.IncarnationID, key transfer.Key,
 		err = errOwnership
 	}
 	all.ReportTransfer(TransferRefused, holder, nil, err)
+	return false
 }
 
 // importSession returns a session that nothing refers to yet, or nil and the reason.
-func (all *transfers) importSession(key transfer.Key, store *ovgatev1.TransferStore) (*relay, error) {
+func (all *transfers) importSession(key transfer.Key, store *ovgatev1.TransferStore, client *PlainClient) (*relay, error) {
 	loop, snapshot := all.loop, store.GetSession()
 	request, err := decodeRequest(key, snapshot)
 	if err != nil {
@@ -70,7 +75,9 @@ func (all *transfers) importSession(key transfer.Key, store *ovgatev1.TransferSt
 		loop: loop, request: request, tenant: unique.Make(request.Tenant), ingressAddress: key.Gateway, ingressPort: key.GatewayPort,
 		startedAt: shift.ConvertTime(snapshot.StartedAtNs), migrationCount: snapshot.MigrationCount,
 	}
-	s.client = loop.clientGroup.NewClosed(s)
+	if err := s.importClient(snapshot, client); err != nil {
+		return nil, err
+	}
 	if err := s.machine.Import(snapshot.Streams, snapshot.Guest, shift, s.client, s, loop.config.Limits.GetAccount(request.Tenant)); err != nil {
 		return nil, err
 	}
@@ -96,13 +103,17 @@ func decodeRequest(key transfer.Key, snapshot *ovgatev1.SessionSnapshot) (Reques
 		return Request{}, err
 	case !address.Is4() || location.VM != key.VM:
 		return Request{}, fmt.Errorf("the target is VM %s at %s, expected VM %s at an IPv4 address", location.VM, address, key.VM)
-	case len(snapshot.AttachKey) != ed25519.PublicKeySize:
+	case snapshot.PlainClient == nil && len(snapshot.AttachKey) != ed25519.PublicKeySize:
 		return Request{}, fmt.Errorf("the attach key has %d bytes, expected %d", len(snapshot.AttachKey), ed25519.PublicKeySize)
 	}
-	return Request{
+	request := Request{
 		ID: uint64(key.Session), Tenant: snapshot.Tenant, User: snapshot.User, Service: snapshot.Service, Token: snapshot.Token, Port: key.GuestPort, Client: client,
-		Targets: []Target{{Name: target.Name, VNI: model.VNI(target.Vni), Address: address, Location: location}}, AttachKey: (*[ed25519.PublicKeySize]byte)(snapshot.AttachKey),
-	}, nil
+		Targets: []Target{{Name: target.Name, VNI: model.VNI(target.Vni), Address: address, Location: location}},
+	}
+	if snapshot.PlainClient == nil {
+		request.AttachKey = (*[ed25519.PublicKeySize]byte)(snapshot.AttachKey)
+	}
+	return request, nil
 }
 
 // releaseImport undoes importSession.
@@ -121,7 +132,10 @@ func (all *transfers) addStoredSession(s *relay, holder model.IncarnationID, rec
 	all.attachHolding(record.Key, s).transferCount = uint32(record.Term - model.FirstTerm)
 	loop.sessions[s] = -1
 	loop.sessionCount.Add(1)
-	loop.config.Attachments.addStored(s)
+	s.countImmovable(1)
+	if s.request.AttachKey != nil {
+		loop.config.Attachments.addStored(s)
+	}
 	loop.config.Counts.Arrivals.Add(1)
 }
 
@@ -129,6 +143,7 @@ func (s *relay) discardStoredSession() {
 	holder := s.transit.peer
 	s.RecordSummary()
 	s.releaseImport()
+	s.client.Close()
 	s.holding.session, s.holding, s.transit = nil, nil, nil
 	s.loop.config.Attachments.removeStored(s, false)
 	s.loop.transfers.ReportTransfer(TransferDiscarded, holder, s.summary, nil)
@@ -148,6 +163,7 @@ func (s *relay) continueStoredSession() {
 	loop.config.Attachments.removeStored(s, s.machine.CanReattach())
 	loop.transfers.ReportTransfer(TransferAdopted, holder, s.buildSummary(), nil)
 	s.ScheduleTimer(loop.now)
+	s.continueClient()
 	if s.guest != nil && s.guest.route.isDeleted() {
 		s.failAttempt(newVMGoneFailure(h.target.Name))
 	}

@@ -33,6 +33,7 @@ func (loop *Loop) initializeClientSide() {
 		func() bool { return loop.config.Gateway.IsFenced(time.Since(loop.config.StartTime)) },
 		func() bool { return loop.config.Gateway.MayBeSuspected() },
 	)
+	loop.clientGroup.Unwatch = loop.unwatchDescriptor
 }
 
 // acceptClientEvents handles the events of a client's socket, or queues them if isBacklogged. In the

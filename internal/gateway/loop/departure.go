@@ -56,6 +56,8 @@ const (
 type transit struct {
 	phase transitPhase
 	peer  model.IncarnationID
+	// local is nil unless the client's socket moves too.
+	local LocalSuccessor
 	// deadline ends the wait for the client in phasePreparing and phaseLeaving.
 	deadline time.Duration
 	// isUnready is set by the client's Unready frame. Only a client that does not answer is moved without Ready.
@@ -88,7 +90,7 @@ type SelectSuccessor func(host string) (successor model.IncarnationID, isLast bo
 func (loop *Loop) StartTransfers(selectSuccessor SelectSuccessor) {
 	loop.runTaskAndWait(func() {
 		for s := range loop.sessions {
-			if s.transit != nil || !s.canTransfer() {
+			if s.transit != nil || !s.request.IsTransferable() || !s.canTransfer() {
 				continue
 			}
 			var host string
@@ -107,7 +109,7 @@ func (loop *Loop) StartTransfers(selectSuccessor SelectSuccessor) {
 }
 
 func (s *relay) canTransfer() bool {
-	if !s.request.IsTransferable() || !s.machine.CanExport() {
+	if !s.machine.CanExport() {
 		return false
 	}
 	// An aborted leg stays until the guest has confirmed its reset.
@@ -228,14 +230,23 @@ func (s *relay) freezeLegs() {
 		s.guest.suspendOutput()
 	}
 	all.frozenSize += t.snapshotSize
-	all.SendToGateway(t.peer, &ovgatev1.TransferMessage{Key: h.key.Encode(), Body: &ovgatev1.TransferMessage_Store{Store: store}})
+	if message := (&ovgatev1.TransferMessage{Key: h.key.Encode(), Body: &ovgatev1.TransferMessage_Store{Store: store}}); t.local == nil {
+		all.SendToGateway(t.peer, message)
+	} else if t.local.SendStore(message, t.client.Descriptor()) != nil {
+		s.cancelTransfer()
+	}
 }
 
 func (s *relay) exportSession() *ovgatev1.SessionSnapshot {
 	now, request, target := s.loop.now, &s.request, *s.getTarget()
 	snapshot := &ovgatev1.SessionSnapshot{
 		FrozenAtNs: int64(now), Tenant: request.Tenant, User: request.User, Service: request.Service, Token: request.Token, ClientEndpoint: request.Client.String(),
-		AttachKey: request.AttachKey[:], StartedAtNs: int64(s.startedAt), MigrationCount: s.migrationCount, Streams: s.machine.Export(now),
+		StartedAtNs: int64(s.startedAt), MigrationCount: s.migrationCount, Streams: s.machine.Export(now),
+	}
+	if request.AttachKey != nil {
+		snapshot.AttachKey = request.AttachKey[:]
+	} else {
+		snapshot.PlainClient = clientleg.ExportPlain(s.client)
 	}
 	if leg := s.guest; leg != nil {
 		target.Location, snapshot.Guest = leg.route.location, leg.conn.Export(now)
@@ -263,6 +274,8 @@ func (s *relay) endFreeze() {
 	s.loop.transfers.frozenSize -= t.snapshotSize
 	if descriptor := s.client.Descriptor(); descriptor >= 0 {
 		s.loop.acceptClientEvents(descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP, true)
+		// A plain leg that does not read learns of a RST only from an event.
+		s.loop.repeatEvents(descriptor)
 	}
 	s.deferWork()
 }
@@ -295,6 +308,9 @@ func (s *relay) thawLegs() {
 func (s *relay) leaveGateway() {
 	loop, t, h := s.loop, s.transit, s.holding
 	s.summary, t.attachCounter = s.buildSummary(), s.machine.GetAttachCounter()
+	if t.local != nil {
+		t.client.Close() // The socket is the successor's.
+	}
 	s.endFreeze()
 	t.phase, t.key, t.deadline = phaseLeaving, h.key, loop.now+redirectLinger
 	loop.config.Counts.Unacknowledged.Add(1)

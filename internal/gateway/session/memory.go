@@ -52,11 +52,15 @@ func (s *streams) ReserveWindowMemory(size int) int {
 	account, limits := s.account, s.account.limits
 	free := limits.GrowthBudget/2 - limits.windowReserved.Load()
 	size = min(size, account.getAvailable(), int(max(0, free-account.windowReserved.Load())/2))
-	account.addReservation(size)
-	account.windowReserved.Add(int64(size))
-	limits.windowReserved.Add(int64(size))
-	s.windowReservation += int32(size)
+	s.addWindowReservation(size)
 	return size
+}
+
+func (s *streams) addWindowReservation(size int) {
+	s.account.addReservation(size)
+	s.account.windowReserved.Add(int64(size))
+	s.account.limits.windowReserved.Add(int64(size))
+	s.windowReservation += int32(size)
 }
 
 // consumeWindow is frame.Window.Consume within the account.

@@ -11,6 +11,9 @@ import (
 	"github.com/ovgate/ovgate/internal/util/timerwheel"
 )
 
+// maxSocketReservation exceeds the largest buffer of a plain leg.
+const maxSocketReservation = 64 << 20
+
 // ErrNoMemory is the refusal of a valid snapshot.
 var ErrNoMemory = errors.New("the tenant's share of the memory budget does not cover the session's windows")
 
@@ -28,6 +31,9 @@ func (s *Session) Export(now time.Duration) *ovgatev1.StreamsSnapshot {
 		IsDelivered: s.isDelivered, MustLinger: s.mustLinger, HasWrittenInOutage: s.hasWrittenInOutage, IsDiscarding: s.isDiscarding, HasDiscardedData: s.hasDiscardedData,
 		ToGuest: s.ToGuest.export(), ToClient: s.ToClient.export(), Output: s.output.Export(),
 		OutputReservation: uint32(s.outputReservation), WithheldWindow: uint32(s.withheldWindow),
+	}
+	if s.isPublished() {
+		snapshot.Published = &ovgatev1.PublishedSnapshot{InputReservation: uint32(s.inputReservation), WindowReservation: uint32(s.windowReservation), TakenCount: s.takenCount}
 	}
 	if state := &s.attachment; state.isEnabled {
 		silence, _ := s.getSilence(now)
@@ -51,7 +57,7 @@ func (direction *Direction) importSnapshot(snapshot *ovgatev1.DirectionSnapshot,
 	return direction.Import(snapshot.GetReceiver(), maxWindowSize)
 }
 
-// Import replaces Start. The session is detached, so client is closed. guest is the snapshot of the guest's
+// Import replaces Start. Unless the session is published, it is detached, so client is closed. guest is the snapshot of the guest's
 // connection, if that is open. After a success, the owner calls either OnTimer or Vacate.
 func (s *Session) Import(snapshot *ovgatev1.StreamsSnapshot, guest *ovgatev1.ConnectionSnapshot, shift timerwheel.Shift, client Client, owner Owner, account *Account) error {
 	if state := snapshot.GetState(); state <= uint32(Connecting) || state >= uint32(Closed) {
@@ -81,12 +87,27 @@ func (s *Session) Import(snapshot *ovgatev1.StreamsSnapshot, guest *ovgatev1.Con
 	if err != nil {
 		return err
 	}
+	if snapshot.Published != nil {
+		return s.importPublished(snapshot.Published)
+	}
 	s.takenCount = s.countTakenBytes()
 	size := s.countReservedBytes()
 	if size > account.getAvailable() {
 		return ErrNoMemory
 	}
 	account.addReservation(size)
+	return nil
+}
+
+// importPublished may exceed the account: the session's memory is in use on this machine already, and it has no other successor.
+func (s *Session) importPublished(snapshot *ovgatev1.PublishedSnapshot) error {
+	if size := max(snapshot.InputReservation, snapshot.WindowReservation); size > maxSocketReservation {
+		return fmt.Errorf("%d bytes are reserved for the client's socket, expected at most %d", size, maxSocketReservation)
+	}
+	s.waitStart, s.takenCount = 1, snapshot.TakenCount
+	s.inputReservation = int32(snapshot.InputReservation)
+	s.account.addReservation(s.countReservedBytes() + int(s.inputReservation))
+	s.addWindowReservation(int(snapshot.WindowReservation))
 	return nil
 }
 

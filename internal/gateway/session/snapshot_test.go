@@ -17,12 +17,13 @@ func TestSnapshotCoversEveryField(t *testing.T) {
 		attachment.counter attachment.silentSince attachment.deadline attachment.result attachment.cause attachment.loss attachment.isEnabled
 		attachment.hasResult attachment.isUnconfirmed
 		streams.outputReservation streams.withheldWindow streams.isDiscarding streams.hasDiscardedData
-		streams.output.queue streams.output.confirmed streams.output.addedCredit streams.output.sentSize streams.output.isRetaining streams.output.hasSentFin`
+		streams.output.queue streams.output.confirmed streams.output.addedCredit streams.output.sentSize streams.output.isRetaining streams.output.hasSentFin
+		waitStart streams.inputReservation streams.windowReservation`
 	// These describe the process, the client's connection, or the growth of a window.
 	rebuilt := `takenCount isClientUnreachable hasRequestedCredit attachment.isResultDue
 		streams.client streams.owner streams.account streams.isDetached streams.isAckRequested streams.output.nextIndex streams.output.isFinLost`
 	// These are zero in a session that can move.
-	const unused = `connectDeadline waitStart isEvicted hasSilentTarget isOverdue streams.inputReservation streams.windowReservation`
+	const unused = `connectDeadline isEvicted hasSilentTarget isOverdue`
 	for _, direction := range []string{" streams.ToGuest.", " streams.ToClient."} {
 		for _, name := range []string{"ByteCount", "LastProgress", "Receiver.offset", "Receiver.hasFin", "Receiver.Window.growth", "Receiver.Window.buffered", "Receiver.Window.unreturned"} {
 			exported += direction + name
