@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"net/http"
@@ -34,13 +35,26 @@ func NewRegistry(getCertificateExpiry func() time.Time) *prometheus.Registry {
 // the caller closes the server. checkReady returns the reason why the daemon is not ready, or nil.
 // The server's Addr is the bound address.
 func StartMonitoring(address string, registry *prometheus.Registry, checkReady func() error) (*http.Server, error) {
-	if address == "" {
-		address = "127.0.0.1:0"
+	listener, err := ListenForMonitoring(address)
+	if err != nil {
+		return nil, err
 	}
-	listener, err := net.Listen("tcp", address)
+	server := NewMonitoring(registry, checkReady)
+	ServeMonitoring(server, listener)
+	return server, nil
+}
+
+// ListenForMonitoring is the first step of StartMonitoring.
+func ListenForMonitoring(address string) (*net.TCPListener, error) {
+	listener, err := net.Listen("tcp", cmp.Or(address, "127.0.0.1:0"))
 	if err != nil {
 		return nil, WrapSettingError("metrics-listen", err)
 	}
+	return listener.(*net.TCPListener), nil
+}
+
+// NewMonitoring returns the server of StartMonitoring without a listener.
+func NewMonitoring(registry *prometheus.Registry, checkReady func() error) *http.Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
@@ -54,9 +68,13 @@ func StartMonitoring(address string, registry *prometheus.Registry, checkReady f
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Addr: listener.Addr().String(), Handler: mux, ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
+	return &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
+}
+
+// ServeMonitoring serves on listener until server is closed.
+func ServeMonitoring(server *http.Server, listener net.Listener) {
+	server.Addr = listener.Addr().String()
 	go func() {
 		_ = server.Serve(admission.LimitConnections(listener, maxMonitoringConnectionCount))
 	}()
-	return server, nil
 }

@@ -20,6 +20,10 @@ const deferralInterval = time.Second
 // attachSession gives conn to the open session that attach names, or tells the client what has become of it.
 // The session was admitted when it opened, so neither a drain nor a full gateway refuses it.
 func (inc *incarnation) attachSession(conn *tls.Conn, client netip.AddrPort, attach *ovgatev1.Attach) {
+	if !inc.waitForExpectedSession(conn, attach.SessionId) {
+		conn.NetConn().Close()
+		return
+	}
 	found := inc.attachments.Find(attach.SessionId)
 	if found.Key == nil || frame.VerifyAttach(attach, conn.ConnectionState(), found.Key) != nil {
 		found = loop.FoundSession{}
@@ -77,6 +81,10 @@ func startAttachment(found loop.FoundSession, conn *tls.Conn, client netip.AddrP
 // traceSessions answers a client's search for its sessions. The gateway knows its peers once it has applied the directory.
 func (inc *incarnation) traceSessions(ids []uint64) (traces []frame.Trace, isReady bool) {
 	for _, id := range ids {
+		if inc.isSessionExpected(id) {
+			traces = append(traces, frame.TraceHeld)
+			continue
+		}
 		switch found := inc.attachments.Find(id); found.Presence {
 		case loop.PresenceUnknown:
 			traces = append(traces, frame.TraceNone)

@@ -55,8 +55,13 @@ type Config struct {
 	Public public.Settings `yaml:",inline"`
 }
 
-// Options are the simulator's hooks. The zero value is production.
+// Options are what no configuration file holds. All but the first two are the simulator's hooks.
 type Options struct {
+	// Replace makes the process take over from the running one that has the same node and ClusterListen.
+	Replace bool
+	// OnReplaced, unless it is nil, follows that with the number of sessions that the process then has.
+	OnReplaced func(sessionCount int)
+
 	TunnelInterceptor tunnel.Interceptor
 	FeedInterceptor   feed.Interceptor
 	// DialContext opens the connections to control nodes.

@@ -65,7 +65,7 @@ func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
 	return &ovgatev1.ReportGatewayRequest{
 		Incarnation:         uint64(inc.id),
 		UptimeMs:            uint64(inc.getTime().Milliseconds()),
-		Ready:               status.isReady,
+		Ready:               status.isReady && !inc.isStandby.Load(),
 		Draining:            status.isDraining(),
 		DrainRevision:       status.drain.GetRevision(),
 		Drain:               status.drain,

@@ -42,13 +42,18 @@ type gateStatus struct {
 	// isTerminating is the drain of this process alone. drain is the operator's, for the whole node.
 	isTerminating bool
 	drain         *ovgatev1.Drain
+	// isReplaced is set while a successor on this machine accepts in its place. It is a drain that refuses
+	// nothing, since only the connections that were already accepted remain.
+	isReplaced bool
 	// isDrainStored is false while the store lacks drain, after a rollback that may have undone it.
 	isDrainStored bool
 	sessionCount  int
 	loadControl
 }
 
-func (status gateStatus) isDraining() bool { return status.isTerminating || status.drain.GetDraining() }
+func (status gateStatus) isDraining() bool {
+	return status.isTerminating || status.isReplaced || status.drain.GetDraining()
+}
 
 // gate decides, without I/O, whether a verified ticket may start a session. One mutex covers the
 // decision and the drain state, so no session is admitted after a report has confirmed a drain.
@@ -102,6 +107,12 @@ func (g *gate) markTerminating() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.status.isTerminating = true
+}
+
+func (g *gate) setReplaced(isReplaced bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.status.isReplaced = isReplaced
 }
 
 // applyDrain ignores an older decision, which comes from a store that has rolled back.
@@ -216,7 +227,7 @@ func (g *gate) addSessionLocked(ticket *ovgatev1.Ticket) error {
 	switch {
 	case !g.status.isReady:
 		return errStarting
-	case g.status.isDraining():
+	case g.status.isDraining() && !g.status.isReplaced:
 		return errDraining
 	case g.status.sessionCount >= g.capacity:
 		return errFull

@@ -45,6 +45,10 @@ type process struct {
 	current        atomic.Pointer[incarnation]
 	// secondSignal is closed by the second SIGINT or SIGTERM.
 	secondSignal <-chan struct{}
+
+	service service
+	// pendingPredecessor is nil unless the process is replacing one. It belongs to the goroutine of Run.
+	pendingPredecessor *predecessor
 }
 
 // Run serves sessions. When ctx ends, it drains this process and returns after its last session.
@@ -78,11 +82,13 @@ func Run(ctx context.Context, config Config, options Options) error {
 
 	registry := daemon.NewRegistry(credentials.ExpiresAt)
 	p.metrics = newMetrics(registry, &p.current)
-	monitoring, err := daemon.StartMonitoring(config.MetricsListen, registry, p.checkReady)
-	if err != nil {
+	p.service.monitoring = daemon.NewMonitoring(registry, p.checkReady)
+	ctx, p.service.drain = context.WithCancel(ctx)
+	defer p.service.drain()
+	defer p.closeService()
+	if err := p.openService(); err != nil {
 		return err
 	}
-	defer monitoring.Close()
 	p.controls = feed.NewClient(feed.ClientConfig{
 		Controls:    config.Controls,
 		Credentials: credentials,
@@ -100,8 +106,17 @@ func Run(ctx context.Context, config Config, options Options) error {
 	go adjustGCPercent(watchContext)
 	p.secondSignal = watchSecondSignal(watchContext)
 
-	slog.Info("gateway starting", "name", credentials.Name, "loop_count", p.loopCount, "metrics", monitoring.Addr)
-	return repeatIncarnations(ctx, p.runIncarnation)
+	slog.Info("gateway starting", "name", credentials.Name, "loop_count", p.loopCount, "metrics", p.service.metricsListener.Addr())
+	if p.pendingPredecessor != nil {
+		// Until the replacement is complete, the predecessor restores the service after a failure.
+		if err := p.runIncarnation(ctx); err != nil {
+			return fmt.Errorf("replace the running gateway process: %w", err)
+		}
+		p.pendingPredecessor = nil
+	}
+	err = repeatIncarnations(ctx, p.runIncarnation)
+	p.waitForPredecessors()
+	return err
 }
 
 // repeatIncarnations calls run until ctx ends. A failure to start the first incarnation is final,

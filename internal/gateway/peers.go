@@ -61,6 +61,7 @@ func (inc *incarnation) newMeshCallbacks() mesh.Callbacks {
 				eventLoop.NotifyVerdict(model.IncarnationID(verdict.Incarnation))
 			}
 			inc.peers.changed.Notify()
+			inc.handleSiblingVerdict(verdict)
 		},
 		AddressConflict: inc.handleAddressConflict,
 		Message: func(sender *mesh.Peer, message *ovgatev1.MeshMessage) {

@@ -20,6 +20,7 @@ func (inc *incarnation) createPublicServer() (err error) {
 			Settings: inc.config.Public, Gateway: inc, Mesh: inc.mesh, Registration: inc.registration,
 			ClientTimeout: inc.config.getClientTimeout(), IdleClientTimeout: cmp.Or(inc.config.ClientTimeout, model.IdleClientTimeout),
 			GetTime: inc.getTime, OnPortsChanged: inc.reporter.Trigger,
+			IsSuspended: inc.isStandby.Load(),
 		})
 	}
 	return err

@@ -45,7 +45,9 @@ func (inc *incarnation) updateReadiness(checks *firstHostChecks) {
 	if inc.public != nil {
 		inc.public.RequestReview()
 	}
-	daemon.NotifyReady()
+	if inc.predecessor == nil {
+		daemon.NotifyReady()
+	}
 }
 
 func (inc *incarnation) countSilentHosts() (count int) {

@@ -5,21 +5,30 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/netip"
 	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/gateway/clientleg"
+	"github.com/ovgate/ovgate/internal/net/handover"
 	"github.com/ovgate/ovgate/internal/net/rawsocket"
 	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
-// portPairAttemptCount applies to port 0, where the chosen TCP port may be taken for UDP.
-const portPairAttemptCount = 8
+const (
+	// portPairAttemptCount applies to port 0, where the chosen TCP port may be taken for UDP.
+	portPairAttemptCount = 8
+	// A process that replaces another takes the first free one of clusterRangeCount ranges of cluster ports. They
+	// are clusterPortStep apart, which keeps them below the ports of an instance with a port offset of 100.
+	clusterPortStep, clusterRangeCount = 30, 3
+	pausePollInterval                  = 5 * time.Millisecond
+)
 
 // sockets are the listening sockets of one incarnation.
 type sockets struct {
@@ -29,35 +38,100 @@ type sockets struct {
 	opened               []io.Closer
 }
 
-func (p *process) openSockets() (_ *sockets, err error) {
+// openSockets shares the client port of previous, unless that is nil or has another.
+func (p *process) openSockets(previous *predecessor) (_ *sockets, err error) {
 	s := &sockets{}
 	defer func() {
 		if err != nil {
 			s.close()
 		}
 	}()
-	options := tunnel.SocketOptions{Interceptor: p.options.TunnelInterceptor}
-	clientConfig := net.ListenConfig{KeepAlive: -1, Control: configureClientListener}
-	if s.clients, s.verdictQueries, err = s.listenOnPair(clientConfig, netip.MustParseAddrPort(p.config.Listen), tunnel.SocketOptions{MostlySends: true}); err != nil {
+	if previous != nil && previous.offer.Listen == p.config.Listen {
+		err = s.inheritClientPort(previous.descriptors)
+	} else {
+		clientConfig := net.ListenConfig{KeepAlive: -1, Control: configureClientListener}
+		s.clients, s.verdictQueries, err = s.listenOnPair(clientConfig, netip.MustParseAddrPort(p.config.Listen), tunnel.SocketOptions{MostlySends: true})
+	}
+	if err != nil {
 		return nil, daemon.WrapSettingError("listen", err)
 	}
-	cluster := netip.MustParseAddrPort(p.config.ClusterListen)
+	if previous != nil {
+		setPaused(s.clients, true)
+	}
+	openedCount := len(s.opened)
+	for _, endpoint := range p.listClusterEndpoints() {
+		closeAll(s.opened[openedCount:])
+		s.opened, s.data = s.opened[:openedCount], nil
+		if err = s.listenOnClusterPorts(endpoint, p.loopCount, p.options.TunnelInterceptor); err == nil {
+			return s, nil
+		}
+	}
+	return nil, daemon.WrapSettingError("cluster-listen", err)
+}
+
+// listClusterEndpoints returns the choices for the first cluster port. The predecessors of a process keep theirs until they exit.
+func (p *process) listClusterEndpoints() []netip.AddrPort {
+	endpoints := []netip.AddrPort{netip.MustParseAddrPort(p.config.ClusterListen)}
+	for step := max(clusterPortStep, 1+p.loopCount); p.options.Replace && len(endpoints) < clusterRangeCount; {
+		last := endpoints[len(endpoints)-1]
+		if last.Port() == 0 || int(last.Port())+step+p.loopCount > math.MaxUint16 {
+			break
+		}
+		endpoints = append(endpoints, netip.AddrPortFrom(last.Addr(), last.Port()+uint16(step)))
+	}
+	return endpoints
+}
+
+func (s *sockets) listenOnClusterPorts(cluster netip.AddrPort, loopCount int, interceptor tunnel.Interceptor) (err error) {
+	options := tunnel.SocketOptions{Interceptor: interceptor}
 	if s.cluster, s.mesh, err = s.listenOnPair(net.ListenConfig{}, cluster, options); err != nil {
-		return nil, daemon.WrapSettingError("cluster-listen", err)
+		return err
 	}
 	options.ExternalPoll = true
-	for index := range p.loopCount {
+	for index := range loopCount {
 		port := cluster.Port()
 		if port != 0 {
 			port += uint16(1 + index)
 		}
 		socket, err := tunnel.Listen(netip.AddrPortFrom(cluster.Addr(), port), options)
 		if err != nil {
-			return nil, daemon.WrapSettingError("cluster-listen", fmt.Errorf("data port %d: %w", index+1, err))
+			return fmt.Errorf("data port %d: %w", index+1, err)
 		}
 		s.data, s.opened = append(s.data, socket), append(s.opened, socket)
 	}
-	return s, nil
+	return nil
+}
+
+// inheritClientPort takes duplicates of the descriptors of a ReplacementOffer.
+func (s *sockets) inheritClientPort(descriptors []int) (err error) {
+	if s.clients, err = handover.NewListener[*net.TCPListener](descriptors[offerClientListener]); err != nil {
+		return err
+	}
+	s.opened = append(s.opened, s.clients)
+	if s.verdictQueries, err = tunnel.Inherit(descriptors[offerQuerySocket]); err != nil {
+		return err
+	}
+	s.opened = append(s.opened, s.verdictQueries)
+	raw, err := s.clients.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return configureClientListener("", "", raw)
+}
+
+// setPaused leaves the connections of a shared listener to the other process, or ends that.
+func setPaused(listener *net.TCPListener, isPaused bool) {
+	var deadline time.Time
+	if isPaused {
+		deadline = time.Now()
+	}
+	_ = listener.SetDeadline(deadline) // It fails only after the close.
+}
+
+// closeClientPort leaves a shared port to the other process.
+func (s *sockets) closeClientPort() {
+	s.clients.Close()
+	s.verdictQueries.Close()
 }
 
 // listenOnPair binds the same port number for TCP and UDP. An unspecified address stands for IPv4 and IPv6.
@@ -110,8 +184,10 @@ func (s *sockets) getClientEndpoint(advertise string) string {
 	return net.JoinHostPort(advertise, strconv.Itoa(int(bound.Port())))
 }
 
-func (s *sockets) close() {
-	for _, socket := range s.opened {
+func (s *sockets) close() { closeAll(s.opened) }
+
+func closeAll(opened []io.Closer) {
+	for _, socket := range opened {
 		socket.Close()
 	}
 }

@@ -19,8 +19,9 @@ const (
 
 // The reasons for a transferPlan.
 const (
-	planOperator = "operator"
-	planSignal   = "signal"
+	planOperator    = "operator"
+	planSignal      = "signal"
+	planReplacement = "replacement"
 )
 
 // The values of transferStatus.blocker.

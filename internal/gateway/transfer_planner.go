@@ -159,6 +159,18 @@ func (planner *transferPlanner) drawCandidate(quotas map[model.IncarnationID]int
 	return drawn, hasAny
 }
 
+// reserveSuccessor is selectSuccessor for a session that can go only to successor. It reports false if the window is full.
+func (planner *transferPlanner) reserveSuccessor(successor model.IncarnationID) bool {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	if planner.pendingCount >= planner.window.getSize() {
+		return false
+	}
+	planner.pendingCounts[successor]++
+	planner.pendingCount++
+	return true
+}
+
 func (planner *transferPlanner) addHandshake(delay time.Duration) {
 	planner.mutex.Lock()
 	defer planner.mutex.Unlock()

@@ -118,6 +118,10 @@ func TestPort443BehindAProxySurvivesAnUpgrade(t *testing.T) {
 	s.clientMachine, s.clientVariables = "laptop", []string{proxy}
 	first := s.openSessionsOnAllGateways("alice")
 
+	// The new process has port 443 of the same address.
+	s.runBlock("Upgrade a gateway in place", gateways, "PACKAGE="+getPackage(t, newVersion), "INSTANCE=0")
+	s.waitForGateways("gateway-0 ready "+newVersion, "gateway-1 ready "+newVersion)
+
 	assignClientAddresses(s, 100, 131)
 	s.runBlock("Upgrade a gateway", gateways, "PACKAGE="+getPackage(t, newVersion), "OLD=0", "NEW=100")
 	// The sessions move through the proxy, and the old processes exit.

@@ -20,9 +20,14 @@ import (
 // Type=notify. It has no timeouts, restarts or sandbox.
 func runSystemctl(arguments []string) error {
 	unit := arguments[len(arguments)-1]
+	if unit == "daemon-reload" {
+		return nil // Each command reads the unit's file.
+	}
 	switch verb := strings.Join(arguments[:len(arguments)-1], " "); verb {
 	case "enable --now", "start":
 		return startUnit(unit)
+	case "reload":
+		return runUnitCommand(unit, "ExecReload", awaitMainProcess)
 	case "disable --now --no-block":
 		return signalUnit(unit, syscall.SIGTERM)
 	case "stop":
@@ -51,7 +56,18 @@ func parseUnit(content string) map[string]string {
 
 func getPIDFile(unit string) string { return "/run/" + unit + ".pid" }
 
-func startUnit(unit string) error {
+func startUnit(unit string) error { return runUnitCommand(unit, "ExecStart", awaitReadiness) }
+
+// unitCommand is a running command of a unit.
+type unitCommand struct {
+	*exec.Cmd
+	unit          string
+	settings      map[string]string
+	notifications net.PacketConn
+}
+
+// runUnitCommand starts the command of the setting key, and returns the result of await.
+func runUnitCommand(unit, key string, await func(unitCommand) error) error {
 	template, instance, isInstance := strings.Cut(unit, "@")
 	if isInstance {
 		template += "@"
@@ -89,7 +105,7 @@ func startUnit(unit string) error {
 	}
 	defer log.Close()
 	environment, _ := os.ReadFile(strings.TrimPrefix(settings["EnvironmentFile"], "-")) // It is optional.
-	commandLine := os.Expand(settings["ExecStart"], func(name string) string { return parseUnit(string(environment))[name] })
+	commandLine := os.Expand(settings[key], func(name string) string { return parseUnit(string(environment))[name] })
 	command := exec.Command("setpriv", slices.Concat(options, strings.Fields(commandLine))...)
 	command.Dir, command.Env, command.Stdout, command.Stderr = "/", []string{"NOTIFY_SOCKET=@notify"}, log, log
 	if name := settings["RuntimeDirectory"]; name != "" {
@@ -98,7 +114,12 @@ func startUnit(unit string) error {
 	if err := command.Start(); err != nil {
 		return err
 	}
-	if err := os.WriteFile(getPIDFile(unit), []byte(strconv.Itoa(command.Process.Pid)), 0o600); err != nil || settings["Type"] != "notify" {
+	return await(unitCommand{command, unit, settings, notifications})
+}
+
+func awaitReadiness(command unitCommand) error {
+	unit, notifications := command.unit, command.notifications
+	if err := os.WriteFile(getPIDFile(unit), []byte(strconv.Itoa(command.Process.Pid)), 0o600); err != nil || command.settings["Type"] != "notify" {
 		return err
 	}
 	go func() {
@@ -110,6 +131,19 @@ func startUnit(unit string) error {
 		return fmt.Errorf("%s sent %q before it ended, expected READY=1", unit, message[:size])
 	}
 	return nil
+}
+
+// awaitMainProcess expects that the command has named a new main process before its exit.
+func awaitMainProcess(command unitCommand) error {
+	if err := command.Wait(); err != nil || command.settings["NotifyAccess"] != "all" {
+		return fmt.Errorf("the reload of %s has the error %w, and NotifyAccess is %q", command.unit, err, command.settings["NotifyAccess"])
+	}
+	message := make([]byte, 64)
+	size, _, err := command.notifications.ReadFrom(message)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(getPIDFile(command.unit), []byte(parseUnit(string(message[:size]))["MAINPID"]), 0o600)
 }
 
 func signalUnit(unit string, signal syscall.Signal) error {

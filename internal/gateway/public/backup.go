@@ -27,6 +27,8 @@ const (
 	holderTimeout      = 900 * time.Millisecond
 	// addressLossTimeout keeps the listeners open through one failed renewal.
 	addressLossTimeout = 2 * addressRenewalInterval
+	// siblingVerdictDelay covers the time between the verdicts on two processes that were lost with one machine.
+	siblingVerdictDelay = liveness.IsolationThreshold
 )
 
 // protectedGateway is a gateway for which this one is a backup.
@@ -85,7 +87,8 @@ func (server *Server) applyUpdate(sender *mesh.Peer, update *ovgatev1.Connection
 
 // applyAnnouncements learns of successors from the public segment, which a backup that was frozen or is cut
 // off from the mesh reads before it announces an address again.
-func (server *Server) applyAnnouncements(messages []arpMessage, now time.Duration) {
+// The verdict on one of peers ends its claim sooner than its silence would.
+func (server *Server) applyAnnouncements(messages []arpMessage, peers []*mesh.Peer, now time.Duration) {
 	server.protectedMutex.Lock()
 	defer server.protectedMutex.Unlock()
 	for id, protected := range server.protected {
@@ -94,12 +97,16 @@ func (server *Server) applyAnnouncements(messages []arpMessage, now time.Duratio
 			case message.address != protected.address:
 			case message.owner == ownerID{}:
 				protected.holderExpiry = now + holderTimeout
-			case message.owner != newOwnerID(id):
+			case message.owner != newOwnerID(id) && !isListedOwner(message.owner, peers):
 				// An owner that is silent for longer has ended itself.
 				protected.successorExpiry = now + liveness.IsolationThreshold
 			}
 		}
 	}
+}
+
+func isListedOwner(owner ownerID, peers []*mesh.Peer) bool {
+	return slices.ContainsFunc(peers, func(peer *mesh.Peer) bool { return newOwnerID(peer.Incarnation) == owner })
 }
 
 // reviewProtected returns the addresses to hold, and a resetter for each gateway that has just died.
@@ -129,9 +136,9 @@ func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (ad
 			})
 			isListed, isAnnounced := server.hasSuccessor(protected.peer, peers), now < protected.successorExpiry
 			protected.resetter.hasSuccessor.Store(isListed || isAnnounced)
-			if isListed {
+			if isListed && (age > siblingVerdictDelay || protected.resetter.hasEnded.Load()) {
 				delete(server.protected, id)
-			} else if !isAnnounced && slices.Contains(protected.backups, self) && (protected.backups[holderIndex] == self || now >= protected.holderExpiry) {
+			} else if !isListed && !isAnnounced && slices.Contains(protected.backups, self) && (protected.backups[holderIndex] == self || now >= protected.holderExpiry) {
 				addresses[protected.address] = true
 			}
 		}
@@ -154,9 +161,9 @@ func (server *Server) runTakeovers(ctx context.Context) {
 	var renewalErr error
 	for ticks := time.Tick(tickInterval); ctx.Err() == nil && !server.config.Gateway.IsFenced(server.config.GetTime()); <-ticks {
 		now := server.config.GetTime()
-		messages := server.keeper.readMessages()
-		server.applyAnnouncements(messages, now)
-		addresses, resetters := server.reviewProtected(server.listPeers(), now)
+		messages, peers := server.keeper.readMessages(), server.listPeers()
+		server.applyAnnouncements(messages, peers, now)
+		addresses, resetters := server.reviewProtected(peers, now)
 		if now >= nextRenewal || !maps.Equal(addresses, server.keeper.held) {
 			nextRenewal = now + addressRenewalInterval
 			err := server.keeper.holdAddresses(addresses)
@@ -187,6 +194,9 @@ func (server *Server) runTakeovers(ctx context.Context) {
 				}
 			})
 		}
+	}
+	if server.sharesAddress() {
+		delete(server.keeper.held, server.address)
 	}
 	if err := server.keeper.holdAddresses(nil); err != nil {
 		slog.Error("public addresses not removed", "error", err)

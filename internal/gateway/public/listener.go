@@ -20,14 +20,9 @@ const (
 	keepaliveProbeCount = 10
 )
 
-// openListener binds endpoint, whose address need not be on an interface yet. Accepted sockets inherit the options.
-func openListener(endpoint netip.AddrPort, clientTimeout time.Duration, filter []unix.SockFilter) (int, error) {
-	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return -1, fmt.Errorf("listen on %s: %w", endpoint, err)
-	}
+func configureListener(descriptor int, clientTimeout time.Duration, filter []unix.SockFilter) error {
 	keepaliveSeconds := max(1, int(clientTimeout.Seconds())/keepaliveProbeCount)
-	err = errors.Join(
+	return errors.Join(
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_FREEBIND, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_NODELAY, 1),
@@ -37,6 +32,17 @@ func openListener(endpoint netip.AddrPort, clientTimeout time.Duration, filter [
 		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_KEEPIDLE, keepaliveSeconds),
 		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_KEEPINTVL, keepaliveSeconds),
 		attachFilter(descriptor, filter),
+	)
+}
+
+// openListener binds endpoint, whose address need not be on an interface yet. Accepted sockets inherit the options.
+func openListener(endpoint netip.AddrPort, clientTimeout time.Duration, filter []unix.SockFilter) (int, error) {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return -1, fmt.Errorf("listen on %s: %w", endpoint, err)
+	}
+	err = errors.Join(
+		configureListener(descriptor, clientTimeout, filter),
 		unix.Bind(descriptor, &unix.SockaddrInet4{Addr: endpoint.Addr().As4(), Port: int(endpoint.Port())}),
 	)
 	if err == nil {

@@ -45,9 +45,15 @@ type replicator struct {
 	nextProbe    time.Duration
 }
 
-// waiter is an accepted connection or, if connection is nil, a SYN.
+// waitingConnection is a client's socket whose session waits for a backup. One of the methods ends the wait.
+type waitingConnection interface {
+	startSession()
+	refuse()
+}
+
+// waiter is an established connection or, if connection is nil, a SYN.
 type waiter struct {
-	connection *connection
+	connection waitingConnection
 	syn        heldSYN
 	position   uint64
 	deadline   time.Duration

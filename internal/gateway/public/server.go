@@ -63,6 +63,8 @@ type Config struct {
 	GetTime           func() time.Duration
 	// OnPortsChanged follows each change of Server.GetPorts.
 	OnPortsChanged func()
+	// IsSuspended keeps the ports closed until Server.Resume, since another process of the machine serves the address.
+	IsSuspended bool
 }
 
 // Server is safe for concurrent use.
@@ -80,6 +82,10 @@ type Server struct {
 	isFlooded atomic.Bool
 	// reviewRequests has capacity one and is never closed.
 	reviewRequests chan struct{}
+	// tasks run on the goroutine of Run, each before a review.
+	tasks chan func()
+	// isSuspended is set while another process has the listeners.
+	isSuspended atomic.Bool
 
 	// These belong to Run.
 	listeners *listenerSet
@@ -114,6 +120,8 @@ func NewServer(config Config) (*Server, error) {
 	server.claim.isComplete.Store(config.Settings.Interface == "")
 	server.replicator.unresponsive = map[model.IncarnationID]bool{}
 	server.ports.Store(new([]byte))
+	server.tasks = make(chan func())
+	server.isSuspended.Store(config.IsSuspended)
 	server.replicator.releaseSYN = server.releaseSYN
 	var err error
 	if server.synSocket, err = openRawSocket(server.address); err != nil {
@@ -196,14 +204,16 @@ func (server *Server) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			server.replicator.selectBackups(server.listPeers())
+			server.replicator.selectBackups(server.listBackupCandidates())
 			continue
 		case <-reviews:
 		case <-server.reviewRequests:
+		case task := <-server.tasks:
+			task()
 		}
 		// The gateway may have become ready since the last tick, and isAlone must be current before it listens.
-		isAvailable := server.config.Gateway.CheckAvailability() == nil && server.claim.isComplete.Load()
-		server.reviewServices(ctx, server.replicator.selectBackups(server.listPeers()) && isAvailable)
+		isAvailable := server.config.Gateway.CheckAvailability() == nil && server.claim.isComplete.Load() && !server.isSuspended.Load()
+		server.reviewServices(ctx, server.replicator.selectBackups(server.listBackupCandidates()) && isAvailable)
 	}
 }
 
