@@ -26,6 +26,8 @@ Each entry has one design decision, with the options that were tried and their f
 | [coverage.md](coverage.md) | When a gateway covers a host |
 | [data-path.md](data-path.md) | Data path |
 | [deterministic-simulation.md](deterministic-simulation.md) | One deterministic simulation for locations, handoffs, verdicts and leases |
+| [device-setup.md](device-setup.md) | A resume takes no RTNL lock |
+| [diagnostics.md](diagnostics.md) | Showing a user which leg is slow |
 | [directory-feed.md](directory-feed.md) | The directory feed |
 | [event-loop-wait.md](event-loop-wait.md) | How an event loop waits |
 | [failure-tests.md](failure-tests.md) | Testing the outcome table, and what it found |
@@ -41,6 +43,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [guest-timers-after-loss.md](guest-timers-after-loss.md) | The guest's timers after a lost packet |
 | [gvisor-senders.md](gvisor-senders.md) | Two faults of gVisor's sender that a receiver can avoid |
 | [handshake-order.md](handshake-order.md) | The agent delivers a handshake in order |
+| [health-checks.md](health-checks.md) | One checker for each backend |
 | [heard-host-changes.md](heard-host-changes.md) | A gateway with 12,000 hosts |
 | [host-cost.md](host-cost.md) | What a host spends on a message, and the layout of its data path |
 | [host-deletion.md](host-deletion.md) | A host deletes only a VM whose record it holds |
@@ -49,6 +52,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [hypervisor-stand-in.md](hypervisor-stand-in.md) | The hypervisor stand-in |
 | [idle-sessions.md](idle-sessions.md) | What an idle session costs |
 | [independent-check.md](independent-check.md) | The independent check |
+| [ipv6-clients.md](ipv6-clients.md) | Clients with only IPv6 |
 | [isolation-tests.md](isolation-tests.md) | Testing coverage, isolation, clocks and disks on real processes |
 | [large-ring-pool.md](large-ring-pool.md) | Pooling large queue buffers |
 | [libvirt.md](libvirt.md) | Following stock libvirt domains |
@@ -80,13 +84,16 @@ Each entry has one design decision, with the options that were tried and their f
 | [publication-authority.md](publication-authority.md) | Who confirms a gateway's published settings |
 | [publication-limit.md](publication-limit.md) | A publication that nobody serves |
 | [published-services.md](published-services.md) | Published services: ports and the plain client leg |
+| [published-window.md](published-window.md) | Large windows for published uploads |
 | [qemu-handoff.md](qemu-handoff.md) | Following a QEMU migration |
+| [racing-tests.md](racing-tests.md) | Four tests that failed by chance |
 | [reattachment.md](reattachment.md) | A stream that outlives its connection |
 | [reboot-safety.md](reboot-safety.md) | Deciding that a host may reboot |
 | [receive-livelock.md](receive-livelock.md) | An overloaded loop must read before it retransmits |
 | [redirects.md](redirects.md) | Following a session to another gateway |
 | [request-limits.md](request-limits.md) | What one caller can make a node hold |
 | [restore-confirmation.md](restore-confirmation.md) | A restored store waits for its confirmation |
+| [resume-frames.md](resume-frames.md) | Fewer frames at a resume, and the window after a move |
 | [resume-latency.md](resume-latency.md) | Where the milliseconds of a resume go |
 | [resume-preload.md](resume-preload.md) | Taking the last round trip out of a resume |
 | [revocation.md](revocation.md) | Revocations and the login proof |
@@ -94,10 +101,13 @@ Each entry has one design decision, with the options that were tried and their f
 | [separate-users.md](separate-users.md) | Separate users, without pacing |
 | [session-end.md](session-end.md) | A session's end as a state machine |
 | [session-fencing.md](session-fencing.md) | Fencing a session's earlier holders |
+| [session-limit.md](session-limit.md) | More than 60,000 sessions in a process |
 | [session-setup.md](session-setup.md) | The cost of opening a session |
+| [shared-listener.md](shared-listener.md) | Listeners for 20,000 published services |
 | [shared-loop-thread.md](shared-loop-thread.md) | One thread for lightly loaded loops |
 | [silent-guests.md](silent-guests.md) | Guests that lack a connection, and say nothing |
 | [simulator-cost.md](simulator-cost.md) | Hundreds of processes on one machine |
+| [single-sign-on.md](single-sign-on.md) | Single sign-on |
 | [slow-control-disk.md](slow-control-disk.md) | A slow disk on one control node |
 | [split-client-hello.md](split-client-hello.md) | A split ClientHello made the gateway hold a client's last bytes |
 | [ssh-connection-sharing.md](ssh-connection-sharing.md) | Shared SSH connections and tenants |
@@ -117,6 +127,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [token-revocation.md](token-revocation.md) | Ending a deleted token's sessions |
 | [transfers.md](transfers.md) | Moving a session between gateways |
 | [unreachable-vms.md](unreachable-vms.md) | Clients of an unreachable VM |
+| [upgrade-in-place.md](upgrade-in-place.md) | Replacing a gateway process without losing its published sessions |
 | [verdict-load.md](verdict-load.md) | A verdict among slow hosts |
 | [verdict-queries.md](verdict-queries.md) | The cost of learning a verdict |
 | [verdict-quorums.md](verdict-quorums.md) | Who may declare a gateway dead |
