@@ -23,9 +23,32 @@ One tick looked sufficient, but the test then failed on busy cores, with the sam
 | 2 ms | 2 of 30 |
 | **10 ms** | 0 of 30 |
 
-The age is added to each of the guest's round-trip samples, so its tail loss probe comes about 20 ms later. A guest that is descheduled for longer than 10 ms at that point can still meet the fault. Only the previous packet's TSval is certain to be older, and after an outage that would be the whole outage.
+The age is added to each of the guest's round-trip samples, so its tail loss probe comes about 20 ms later.
 
-Limiting the rule to a repair was rejected, because the guest's own retransmission can precede the resume. The cost, by reading: RACK gets no evidence from the ACK of any retransmission, so a lost one waits for later data, the agent's copy or the timeout.
+### A guest that is descheduled for longer
+
+The test still failed in CI. Four traces of failures all had the same cause: a step of 10 to 20 ms between the TSvals of two consecutive retransmissions. Only the previous segment's TSval is certain to precede a segment's transmit time, so within a lost flight the echo is now 10 ms older than that one.
+
+A receiver cannot see that a segment is a retransmission if it never got the original. It takes a silence of 200 ms after mostly full segments for a timeout, and the window that was open then for the lost flight.
+
+| Rule | Real clock: failures in 288 runs, 12 processes on each core with the race detector | Simulated clock: failures for 189 periods of a 30 ms delay |
+| --- | --- | --- |
+| Always 10 ms | 15 | 154 |
+| The previous TSval, if the last segment before the silence was full | 2 and 4 | 0 |
+| The same after mostly full segments, but not for the first segment after the silence | Not run | 6 |
+| **The same, and up to 200 ms for that first segment** | 0 | 0 |
+
+- The second rule's four traced failures all had a cut just after the end of a write. A guest sends a write in one burst, so that is far more likely than one segment in 49.
+- An age relative to the newest TSval was not enough. A repair of the guest's timers holds the ACK and then echoes the newest one, for many segments at once. So the connection stores the older TSval, and the echo's age is limited to 1 s.
+- Using the previous TSval for all data was rejected by reasoning: each keystroke's round trip would be the time since the last one.
+
+The cost, by reading: a guest that sends large replies with pauses between them gets one sample of up to 210 ms for each. Its tail loss probe can then be as late as its timeout. A lost flight of small segments, and a delay of over 200 ms, can still meet the fault.
+
+Both tests now run the guest on a manual clock, which also injects the delays. With a clock that stood still between two steps, the test with jitter fell to 80 kB/s: gVisor takes segments with equal transmit times for reordered. Each reading therefore adds a nanosecond. The test with jitter still depends on the random initial numbers, and took 1.9 to 7.5 s of its 20 in 400 runs.
+
+### The rule's scope
+
+Limiting the old echo to a repair was rejected, because the guest's own retransmission can precede the resume. The cost, by reading: RACK gets no evidence from the ACK of any retransmission, so a lost one waits for later data, the agent's copy or the timeout.
 
 ## Jitter
 

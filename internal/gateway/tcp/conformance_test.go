@@ -115,11 +115,16 @@ func (d *driver) runUntil(isDone func() bool) {
 func startDriver(t *testing.T, startPeer peerFactory, port uint16) *driver {
 	d := &driver{t: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Second, incoming: make(chan []byte, 1<<14)}
 	d.peer = startPeer(t, func(data []byte) { d.incoming <- data })
+	d.connect(port)
+	return d
+}
+
+// connect begins a connection from a new stack to port of the guest.
+func (d *driver) connect(port uint16) {
 	d.stack = tcp.NewStack(tcp.StackConfig{Address: gatewayAddress, MTU: testMTU, Now: func() time.Duration { return d.now }})
 	d.conn = d.stack.Connect(40000, netip.AddrPortFrom(guestEndpoint.Addr(), port), d)
-	t.Cleanup(d.conn.Release)
+	d.t.Cleanup(d.conn.Release)
 	d.conn.Resume()
-	return d
 }
 
 // forEachPeer runs test with each peer.

@@ -10,13 +10,13 @@ import (
 //
 //   - After a timeout, the ACK for the first retransmission makes RACK begin a fast recovery, which counts the lost
 //     flight as in transit and sends two segments for each further timeout. RACK ignores the ACK for a
-//     retransmission if its echo is older than that segment, so each echo is echoAge old.
+//     retransmission if its echo is older than that segment, so each echo is at least minEchoAge old.
 //   - It takes reordering for loss, and never undoes that reduction of its window. So a gap is reported only
 //     once it has outlasted the reordering that the connection has seen.
 
-// echoAge, in milliseconds, covers the time between gVisor's two readings of its clock for one segment:
+// minEchoAge covers the usual time between gVisor's two readings of its clock for one segment:
 // first for the transmit time, which RACK compares with the echo, and then for TSval.
-const echoAge = 10
+const minEchoAge = 10 * time.Millisecond
 
 // maxReorderingDelay bounds the wait for a late segment. It is half of the guest's shortest timeout.
 const maxReorderingDelay = minGuestTimeout / 2
@@ -30,6 +30,10 @@ type gvisorSender struct {
 	// newestTimestamp is the highest TSval of the guest's data, and reorderingDelay the time by which older data has followed it.
 	newestTimestamp uint32
 	reorderingDelay time.Duration
+	// lostFlightEnd is the end of the data that the guest may be retransmitting after a timeout.
+	lostFlightEnd seqnum.Value
+	// precedingTimestamp is a TSval from before the transmission of the first unacknowledged segment.
+	precedingTimestamp uint32
 	// reportAt, unless it is 0, is the time at which the gap at gapStart counts as a loss.
 	reportAt time.Duration
 	gapStart seqnum.Value
@@ -46,21 +50,48 @@ func (c *Conn) observeSender(in *incoming) {
 	if g.isDetected = c.isGuestLinux && !g.hasIdentification && in.hasTimestamp; !g.isDetected {
 		return
 	}
+	if isFirst {
+		g.newestTimestamp, g.lostFlightEnd = in.timestamp, c.receive.next
+	}
+	age := subtractTimestamps(g.newestTimestamp, in.timestamp)
+	c.trackLostFlight(in, -age)
 	// A retransmission or a host's copy has a current timestamp. A duplicate may be arbitrarily late.
-	switch age := subtractTimestamps(g.newestTimestamp, in.timestamp); {
-	case isFirst || age < 0:
+	switch {
+	case age < 0:
 		g.newestTimestamp = in.timestamp
 	case age > 0 && c.receive.reassembly != nil && c.receive.next.LessThan(in.getPayloadEnd()):
 		g.reorderingDelay = min(max(g.reorderingDelay, 2*age), maxReorderingDelay)
 	}
 }
 
-// getEcho returns the TSecr of the next packet.
-func (c *Conn) getEcho() uint32 {
-	if c.gvisor.isDetected {
-		return c.timestamps.recent - echoAge
+// trackLostFlight takes a segment whose TSval follows that of the previous one by interval. A silence after
+// mostly full segments may be a timeout, after which the guest retransmits up to the whole window.
+func (c *Conn) trackLostFlight(in *incoming, interval time.Duration) {
+	g, r := &c.gvisor, &c.receive
+	isAfterSilence := interval >= minGuestTimeout
+	if isAfterSilence && int32(r.meanSegmentSize) > c.send.mss*3/4 {
+		g.lostFlightEnd = r.edge
+	} else if isAfterSilence || g.lostFlightEnd.LessThan(r.next) {
+		g.lostFlightEnd = r.next
 	}
-	return c.timestamps.recent
+	if in.sequence.LessThanEq(r.acknowledged) {
+		// The limit keeps an outage out of the guest's round-trip sample.
+		g.precedingTimestamp = in.timestamp - uint32(min(max(interval, 0), minGuestTimeout).Milliseconds())
+	}
+}
+
+// getEcho returns the TSecr of the next packet. A guest can be descheduled between its two readings, so within
+// a lost flight the echo precedes the previous segment. Elsewhere that would make idle time a round-trip sample.
+func (c *Conn) getEcho() uint32 {
+	g, recent := &c.gvisor, c.timestamps.recent
+	if !g.isDetected {
+		return recent
+	}
+	age := minEchoAge
+	if c.receive.next.LessThan(g.lostFlightEnd) {
+		age += min(max(subtractTimestamps(recent, g.precedingTimestamp), 0), maxSampledDelay)
+	}
+	return recent - uint32(age.Milliseconds())
 }
 
 // updateGapTimer follows each change of the reassembly.

@@ -41,8 +41,10 @@ type peer struct {
 // peerFactory starts a peer that passes each packet it sends to output.
 type peerFactory func(t *testing.T, output func(packet []byte)) peer
 
-func startGVisorPeer(t *testing.T, output func([]byte)) peer {
+// newGVisorStack returns a guest at guestEndpoint's address, and its link.
+func newGVisorStack(t *testing.T, clock tcpip.Clock) (*stack.Stack, *channel.Endpoint) {
 	guest := stack.New(stack.Options{
+		Clock:              clock,
 		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
 		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol},
 	})
@@ -57,22 +59,29 @@ func startGVisorPeer(t *testing.T, output func([]byte)) peer {
 		}
 	}
 	guest.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: 1}})
-	listener, err := gonet.ListenTCP(guest, tcpip.FullAddress{Addr: address, Port: guestEndpoint.Port()}, ipv4.ProtocolNumber)
+	t.Cleanup(guest.Close)
+	return guest, link
+}
+
+func injectPacket(link *channel.Endpoint, data []byte) {
+	packet := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(data)})
+	link.InjectInbound(ipv4.ProtocolNumber, packet)
+	packet.DecRef()
+}
+
+func startGVisorPeer(t *testing.T, output func([]byte)) peer {
+	guest, link := newGVisorStack(t, tcpip.NewStdClock())
+	listener, err := gonet.ListenTCP(guest, tcpip.FullAddress{Port: guestEndpoint.Port()}, ipv4.ProtocolNumber)
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(guest.Close)
 	go func() {
 		for packet := link.ReadContext(t.Context()); packet != nil; packet = link.ReadContext(t.Context()) {
 			output(packet.ToView().ToSlice())
 			packet.DecRef()
 		}
 	}()
-	return peer{listener: listener, deliver: func(data []byte) {
-		packet := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(data)})
-		link.InjectInbound(ipv4.ProtocolNumber, packet)
-		packet.DecRef()
-	}}
+	return peer{listener: listener, deliver: func(data []byte) { injectPacket(link, data) }}
 }
 
 // newLinuxPeerFactory uses a TUN device in a new network namespace, with the given TCP options turned off, or set as NAME=VALUE.
