@@ -10,6 +10,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/gateway/clientleg"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
+	"github.com/ovgate/ovgate/internal/gateway/session"
 	"github.com/ovgate/ovgate/internal/net/admission"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
@@ -34,7 +35,10 @@ func (inc *incarnation) attachSession(conn *tls.Conn, client netip.AddrPort, att
 	countResult := func(result string) { inc.metrics.reattachments.WithLabelValues(result).Inc() }
 	switch found.Presence {
 	case loop.PresenceHeld:
-		if admission.Release(conn) {
+		if refusal := inc.Authorize(found.GetPrincipal()); refusal != nil {
+			countResult("refused")
+			sendLastFrame(conn, frame.TypeReset, session.NewReset(refusal.Message))
+		} else if admission.Release(conn) {
 			countResult(startAttachment(found, conn, client, attach))
 		}
 	case loop.PresenceInTransfer:

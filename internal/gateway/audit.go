@@ -4,28 +4,25 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"sync"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/protocol/wire"
 )
 
-// auditAttempt logs the result of a client's attempt to open a session.
-func auditAttempt(ticket *ovgatev1.Ticket, client netip.AddrPort, failure *ovgatev1.Failure) {
-	target, result := "service/"+ticket.Service, "accepted"
-	if ticket.Service == "" {
-		target = ""
-		if len(ticket.Targets) > 0 {
-			target = ticket.Targets[0].Name
-		}
+// auditAttempt logs the result of a client's attempt to open a session. vmName counts only without request.Service.
+func auditAttempt(request *loop.Request, vmName string, failure *ovgatev1.Failure) {
+	target, result := vmName, "accepted"
+	if request.Service != "" {
+		target = "service/" + request.Service
 	}
 	if failure != nil {
 		result = wire.FormatErrorCode(failure.Code) + ": " + failure.Message
 	}
-	slog.Info("audit", "event", "session_attempt", "session", fmt.Sprintf("%016x", ticket.Id), "tenant", ticket.Tenant, "user", ticket.User,
-		"target", target, "port", ticket.Port, "client", client, "result", result)
+	slog.Info("audit", "event", "session_attempt", "session", fmt.Sprintf("%016x", request.ID), "tenant", request.Tenant, "user", request.User,
+		"target", target, "port", request.Port, "client", request.Client, "result", result)
 }
 
 // closeAuditDelay is the time for which closes are collected. One at a time, their records and the

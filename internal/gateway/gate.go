@@ -13,6 +13,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/feed"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -30,7 +31,7 @@ var (
 	errDraining      = errors.New("the gateway is draining")
 	errFull          = errors.New("the gateway has no session capacity")
 	errTenantFull    = errors.New("the tenant has used its share of the gateway's session capacity")
-	errTokenRevoked  = errors.New("the token has been deleted")
+	errTokenRevoked  = errors.New("the session's token was deleted")
 	errOverloaded    = errors.New("the gateway's event loops are overloaded")
 	errTicketExpired = errors.New("the ticket has expired")
 	errTicketUsed    = errors.New("the ticket has been used")
@@ -55,7 +56,7 @@ func (status gateStatus) isDraining() bool {
 	return status.isTerminating || status.isReplaced || status.drain.GetDraining()
 }
 
-// gate decides, without I/O, whether a verified ticket may start a session. One mutex covers the
+// gate decides, without I/O, whether a request may start a session. One mutex covers the
 // decision and the drain state, so no session is admitted after a report has confirmed a drain.
 type gate struct {
 	capacity int
@@ -179,51 +180,79 @@ func (g *gate) classifyHint(hint string) string {
 	return g.hintTenants[hint]
 }
 
-// admitTicket counts a session, which the caller must end with releaseSession. uptime is the clock of the ticket's expiry.
-func (g *gate) admitTicket(ticket *ovgatev1.Ticket, uptime time.Duration) error {
+// checkTicket fails for a ticket that has expired or was used. uptime is the clock of its expiry.
+func (g *gate) checkTicket(ticket *ovgatev1.Ticket, uptime time.Duration) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	expiry := time.Duration(ticket.ExpiresUptimeMs) * time.Millisecond
+	return g.checkTicketLocked(ticket, uptime)
+}
+
+func getTicketExpiry(ticket *ovgatev1.Ticket) time.Duration {
+	return time.Duration(ticket.ExpiresUptimeMs) * time.Millisecond
+}
+
+func (g *gate) checkTicketLocked(ticket *ovgatev1.Ticket, uptime time.Duration) error {
 	_, isUsed := g.usedTickets[ticket.Id]
 	switch {
-	case uptime >= expiry:
+	case uptime >= getTicketExpiry(ticket):
 		return errTicketExpired
 	case isUsed, ticket.Conditions != nil && g.usedConditional.mayContainTicket(ticket):
 		return errTicketUsed
 	}
-	if err := g.admitLocked(ticket); err != nil {
+	return nil
+}
+
+// admitTicket is admitRequest for the new session of ticket, which it uses up unless it fails.
+func (g *gate) admitTicket(ticket *ovgatev1.Ticket, request *loop.Request, uptime time.Duration) error {
+	if err := g.checkTicket(ticket, uptime); err != nil {
+		return err
+	}
+	if err := g.admitRequest(request, originNew); err != nil {
+		return err
+	}
+	// Another connection may have presented the same ticket meanwhile.
+	err := g.useTicket(ticket, uptime)
+	if err != nil {
+		g.releaseSession(request.Tenant, request.Token)
+	}
+	return err
+}
+
+func (g *gate) useTicket(ticket *ovgatev1.Ticket, uptime time.Duration) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if err := g.checkTicketLocked(ticket, uptime); err != nil {
 		return err
 	}
 	if ticket.Conditions != nil {
 		g.usedConditional.addTicket(ticket)
 	} else {
-		g.usedTickets[ticket.Id] = expiry
+		g.usedTickets[ticket.Id] = getTicketExpiry(ticket)
 	}
 	return nil
 }
 
-// admitPublic is admitTicket for the session of a published service, which description gives as an unsigned ticket.
-func (g *gate) admitPublic(description *ovgatev1.Ticket) error {
+// authorize fails if the policy forbids the session of request, whether it is new or open.
+func (g *gate) authorize(request *loop.Request) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.admitLocked(description)
-}
-
-// admitTransfer is admitPublic for an open session of another gateway. It accepts a revoked token, whose sessions collectRevokedTokens finds.
-func (g *gate) admitTransfer(description *ovgatev1.Ticket) error {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.addSessionLocked(description)
-}
-
-func (g *gate) admitLocked(ticket *ovgatev1.Ticket) error {
-	if _, isRevoked := g.revokedTokens[ticket.Token]; isRevoked {
+	if _, isRevoked := g.revokedTokens[request.Token]; isRevoked {
 		return errTokenRevoked
 	}
-	return g.addSessionLocked(ticket)
+	return nil
 }
 
-func (g *gate) addSessionLocked(ticket *ovgatev1.Ticket) error {
+// admitRequest counts a session, which the caller must end with releaseSession.
+func (g *gate) admitRequest(request *loop.Request, origin sessionOrigin) error {
+	if err := g.authorize(request); err != nil && origin != originTransfer {
+		return err
+	}
+	return g.addSession(request)
+}
+
+func (g *gate) addSession(request *loop.Request) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	switch {
 	case !g.status.isReady:
 		return errStarting
@@ -231,17 +260,17 @@ func (g *gate) addSessionLocked(ticket *ovgatev1.Ticket) error {
 		return errDraining
 	case g.status.sessionCount >= g.capacity:
 		return errFull
-	case g.tenantCounts[ticket.Tenant] > g.getTenantShareLocked():
+	case g.tenantCounts[request.Tenant] > g.getTenantShareLocked():
 		return errTenantFull
-	case g.status.isOverloaded && g.status.isLimited(ticket.Tenant):
+	case g.status.isOverloaded && g.status.isLimited(request.Tenant):
 		return errOverloaded
 	}
-	for _, target := range ticket.Targets {
-		if overlay := g.overlays[model.VNI(target.Vni)]; overlay == nil || overlay.Tenant != ticket.Tenant {
-			return fmt.Errorf("the gateway has no overlay with VNI %d for tenant %q", target.Vni, ticket.Tenant)
+	for _, target := range request.Targets {
+		if overlay := g.overlays[target.VNI]; overlay == nil || overlay.Tenant != request.Tenant {
+			return fmt.Errorf("the gateway has no overlay with VNI %d for tenant %q", target.VNI, request.Tenant)
 		}
 	}
-	g.countSessionsLocked(ticket.Tenant, ticket.Token, 1)
+	g.countSessionsLocked(request.Tenant, request.Token, 1)
 	return nil
 }
 
@@ -298,21 +327,20 @@ func (g *gate) revokeToken(name string, uptime time.Duration) {
 	g.revokedTokens[name] = uptime
 }
 
-// collectRevokedTokens returns the revoked tokens that have sessions, also ones that no event loop has yet.
-// It forgets the others once they precede deliveredUntil by revocationRetention. Every gateway has the
-// revocations from before that uptime, so none can still transfer a session of theirs to this one.
-func (g *gate) collectRevokedTokens(deliveredUntil time.Duration) map[string]bool {
+// listViolations returns the errors of authorize for the counted sessions, also for ones that no event loop has yet.
+// It forgets the revoked tokens without sessions once they precede deliveredUntil by revocationRetention. Every
+// gateway has the revocations from before that uptime, so none can still transfer a session of theirs to this one.
+func (g *gate) listViolations(deliveredUntil time.Duration) (causes []error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	names := map[string]bool{}
 	for name, revokedAt := range g.revokedTokens {
 		if g.tokenCounts[name] > 0 {
-			names[name] = true
+			causes = []error{errTokenRevoked}
 		} else if revokedAt <= deliveredUntil-revocationRetention {
 			delete(g.revokedTokens, name)
 		}
 	}
-	return names
+	return causes
 }
 
 // expireTickets keeps a margin, because a concurrent call of admitTicket may have read the clock earlier.

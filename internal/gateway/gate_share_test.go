@@ -9,6 +9,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
 )
 
 func newReadyGate(capacity int) *gate {
@@ -33,11 +34,11 @@ func TestTenantLeavesCapacityOnEveryWayIn(t *testing.T) {
 				lastID++
 				switch ticket.Id = lastID; kind {
 				case "published":
-					return g.admitPublic(ticket)
+					return g.admitRequest(&loop.Request{Tenant: ticket.Tenant}, originNew)
 				case "conditional":
 					ticket.Conditions = &ovgatev1.TicketConditions{}
 				}
-				return g.admitTicket(ticket, 0)
+				return admitTicket(g, ticket, 0)
 			}
 			if count := fillGate("first", admit); count != expected {
 				t.Fatalf("%s: one tenant got %d of %d sessions, expected %d", kind, count, capacity, expected)
@@ -68,7 +69,7 @@ func TestSmallTenantsUseAllCapacity(t *testing.T) {
 	const capacity, tenantCount = 3000, 1000
 	g := newReadyGate(capacity)
 	for index := range capacity - 1 {
-		if err := g.admitPublic(&ovgatev1.Ticket{Tenant: fmt.Sprint(index % tenantCount)}); err != nil {
+		if err := g.admitRequest(&loop.Request{Tenant: fmt.Sprint(index % tenantCount)}, originNew); err != nil {
 			t.Fatalf("session %d: %v", index, err)
 		}
 	}
@@ -87,11 +88,19 @@ func TestRevocationLastsWhileItsTokenHasASessionOrATicket(t *testing.T) {
 	g, lastID := newReadyGate(10), uint64(0)
 	admit := func(token string) error {
 		lastID++
-		return g.admitTicket(&ovgatev1.Ticket{Id: lastID, Tenant: "a", Token: token, ExpiresUptimeMs: 1000}, 0)
+		return admitTicket(g, &ovgatev1.Ticket{Id: lastID, Tenant: "a", Token: token, ExpiresUptimeMs: 1000}, 0)
 	}
 	expectRevoked := func(uptime time.Duration, expected ...string) {
 		t.Helper()
-		if names := slices.Sorted(maps.Keys(g.collectRevokedTokens(uptime))); !slices.Equal(names, expected) {
+		var names []string
+		for _, cause := range g.listViolations(uptime) {
+			for _, name := range slices.Sorted(maps.Keys(g.tokenCounts)) {
+				if errors.Is(g.authorize(&loop.Request{Tenant: "a", Token: name}), cause) {
+					names = append(names, name)
+				}
+			}
+		}
+		if !slices.Equal(names, expected) {
 			t.Errorf("at %s, the tokens with sessions to reset are %q, expected %q", uptime, names, expected)
 		}
 	}

@@ -6,7 +6,17 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
+	"github.com/ovgate/ovgate/internal/model"
 )
+
+func admitTicket(g *gate, ticket *ovgatev1.Ticket, uptime time.Duration) error {
+	request := &loop.Request{Tenant: ticket.Tenant, Token: ticket.Token}
+	for _, target := range ticket.Targets {
+		request.Targets = append(request.Targets, loop.Target{VNI: model.VNI(target.Vni)})
+	}
+	return g.admitTicket(ticket, request, uptime)
+}
 
 func TestGateAdmission(t *testing.T) {
 	g := newGate(3)
@@ -15,7 +25,7 @@ func TestGateAdmission(t *testing.T) {
 	}
 	expect := func(id uint64, uptime time.Duration, expected error) {
 		t.Helper()
-		if err := g.admitTicket(newTicket(id), uptime); !errors.Is(err, expected) {
+		if err := admitTicket(g, newTicket(id), uptime); !errors.Is(err, expected) {
 			t.Errorf("ticket %d at %s: %v, expected %v", id, uptime, err, expected)
 		}
 	}
@@ -23,7 +33,7 @@ func TestGateAdmission(t *testing.T) {
 	g.setReady()
 	for _, overlay := range []*ovgatev1.OverlayRecord{{Vni: 7, Tenant: "b"}, {Vni: 7, Deleted: true}} {
 		g.applyOverlay(overlay)
-		if g.admitTicket(newTicket(1), 0) == nil {
+		if admitTicket(g, newTicket(1), 0) == nil {
 			t.Errorf("a ticket of tenant a was admitted to overlay %v", overlay)
 		}
 	}
@@ -34,7 +44,7 @@ func TestGateAdmission(t *testing.T) {
 	expect(1, 0, errTicketUsed)
 	expect(2, 0, nil)
 	expect(3, 0, errTenantFull)
-	if err := g.admitPublic(&ovgatev1.Ticket{Tenant: "b"}); err != nil {
+	if err := g.admitRequest(&loop.Request{Tenant: "b"}, originNew); err != nil {
 		t.Errorf("the first session of tenant b: %v", err)
 	}
 	expect(3, 0, errFull)

@@ -70,22 +70,19 @@ func (inc *incarnation) LocateVM(vm model.VMID) (model.Location, bool) {
 
 // AdmitPublicSession implements public.Gateway.
 func (inc *incarnation) AdmitPublicSession(request *loop.Request) bool {
-	description := &ovgatev1.Ticket{Id: request.ID, Tenant: request.Tenant, Service: request.Service, Port: uint32(request.Port)}
 	err := inc.checkPublicAuthority()
 	if err == nil && len(request.Targets) == 0 {
 		err = errNoCoveredBackend
 	}
-	if err == nil {
-		description.Targets = []*ovgatev1.Target{{Vni: uint32(request.Targets[0].VNI)}} // All backends share one overlay.
-		err = inc.gate.admitPublic(description)
+	failure := describeRefusal(err)
+	if failure == nil {
+		failure = inc.admitRequest(request, originNew)
 	}
-	var failure *ovgatev1.Failure
-	if err != nil {
-		failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, err)
+	if failure != nil {
 		inc.CountRefusal(wire.FormatErrorCode(failure.Code))
 	}
-	auditAttempt(description, request.Client, failure)
-	return err == nil
+	auditAttempt(request, "", failure)
+	return failure == nil
 }
 
 // StartPublicSession implements public.Gateway.

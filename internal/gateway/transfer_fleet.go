@@ -77,12 +77,12 @@ func (inc *incarnation) DescribeGateway(gateway model.IncarnationID) *ovgatev1.R
 	return redirect
 }
 
-// AdmitTransfer implements loop.Fleet. The session of a revoked token is counted too, and runTokenRevocations resets it.
+// AdmitTransfer implements loop.Fleet.
 func (inc *incarnation) AdmitTransfer(request *loop.Request) error {
 	if inc.mesh.MayBeSuspected() {
 		return errMayHaveVerdict
 	}
-	return inc.gate.admitTransfer(&ovgatev1.Ticket{Tenant: request.Tenant, Token: request.Token, Targets: []*ovgatev1.Target{{Vni: uint32(request.Targets[0].VNI)}}})
+	return inc.gate.admitRequest(request, originTransfer)
 }
 
 // ReportTransfer implements loop.Fleet.

@@ -42,6 +42,11 @@ type Request struct {
 // IsTransferable reports whether the session's client can follow it to another gateway.
 func (request *Request) IsTransferable() bool { return request.AttachKey != nil }
 
+// GetPrincipal returns the Tenant and Token of a session with PresenceHeld. They never change, so any goroutine may call it.
+func (found FoundSession) GetPrincipal() *Request {
+	return &Request{Tenant: found.session.request.Tenant, Token: found.session.request.Token}
+}
+
 // Plain describes a session whose client leg is plain TCP: FIN is FIN, and a reset is RST.
 type Plain struct {
 	// Preamble reaches the guest before the client's bytes.
