@@ -33,6 +33,7 @@ linters:
             - "**/internal/gateway/locator/*.go"
             - "**/internal/gateway/overflow/*.go"
             - "**/internal/gateway/path/*.go"
+            - "**/internal/gateway/tenancy/*.go"
             - "**/internal/gateway/transfer/*.go"
             - "**/internal/host/datapath/conntrack/*.go"
             - "**/internal/host/placement/*.go"

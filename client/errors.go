@@ -14,10 +14,11 @@ import (
 // Code is the stable cause of a refused or reset session.
 type Code string
 
-// The codes. The first six refuse a session, and the others end one.
+// The codes. The first seven refuse a session, and the others end one.
 const (
 	CodeIngressUnavailable Code = "ingress_unavailable"
 	CodeUnauthenticated    Code = "unauthenticated"
+	CodePermissionDenied   Code = "permission_denied"
 	CodeNotFound           Code = "not_found"
 	CodeConnectionRefused  Code = "connection_refused"
 	CodeResourceExhausted  Code = "resource_exhausted"

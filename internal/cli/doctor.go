@@ -117,7 +117,7 @@ func (app *application) diagnoseTarget(ctx context.Context, target client.Target
 
 func locateRefusal(refusal *client.Error) string {
 	switch {
-	case refusal.Code == client.CodeUnauthenticated:
+	case refusal.Code == client.CodeUnauthenticated, refusal.Code == client.CodePermissionDenied:
 		return stepToken
 	case refusal.Code == client.CodeConnectionRefused && refusal.Step == client.StepGuest:
 		return stepGuestPort

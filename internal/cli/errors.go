@@ -32,7 +32,7 @@ var nextSteps = map[client.Code]string{
 	client.CodeClientTimeout:      "check your network and connect again",
 	client.CodeConnectionReset:    "connect again",
 	client.CodeInvalidArgument:    "correct the value and try again",
-	"permission_denied":           "use a token with the required role",
+	client.CodePermissionDenied:   "use a token that allows this, or ask an admin or an operator",
 	"already_exists":              "choose another name, or delete the existing object",
 	"failed_precondition":         "resolve that and try again",
 }

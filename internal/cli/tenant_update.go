@@ -51,6 +51,8 @@ published services.`,
 			if err != nil {
 				return err
 			}
+			app.warnAboutNodes("these nodes ignore limits and suspensions until they are upgraded", response.OutdatedNodes)
+			app.warnAboutNodes("these gateways apply the change only once they reach the control plane again", response.LaggingGateways)
 			return app.printResult(response.Tenant, "updated tenant %s%s", request.Name, app.describeSignOn(request.IdentityProvider, response))
 		}),
 	}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"time"
 
@@ -22,23 +21,35 @@ func listTokens(ctx context.Context, app *application) ([]*ovgatev1.Token, error
 func (app *application) newTokenCommand() *cobra.Command {
 	request := &ovgatev1.CreateTokenRequest{}
 	var role choice
-	var lifetime time.Duration
+	var lifetime longDuration
+	var rules []string
 	create := &cobra.Command{
 		Use:   "create",
 		Short: "Create a token and print it",
 		Long: `Create a token and print only the token, which cannot be shown again. A member connects, an
-admin also manages its tenant, and an operator manages the fleet.`,
+admin also manages its tenant, and an operator manages the fleet.
+
+With --allow, the token reaches only the VMs and services whose names match a pattern, on the ports
+of that rule. In a pattern, * matches any text. An admin's token with rules manages only the tokens
+within those rules.`,
 		Example: `  ovgate token create --tenant acme --user alice --ttl 12h
-  ovgate token create --tenant acme --user backup --vm db-1`,
+  ovgate token create --tenant acme --user backup --vm db-1
+  ovgate token create --tenant acme --user contractor --ttl 30d --allow 'web-*:22' --allow service/api:8000-8099`,
 		Args: cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) error {
 			if role.value == "operator" && app.globalFlags.Changed("tenant") {
 				return newUsageError("--tenant is %q, but an operator's token applies to all tenants; use --role admin, or omit --tenant", app.tenant)
 			}
+			for _, rule := range rules {
+				if !strings.Contains(rule, ":") {
+					return newUsageError("--allow is %q, expected [service/]PATTERN:PORT[-PORT]", rule)
+				}
+			}
+			request.Vms = append(request.Vms, rules...)
 			return nil
 		},
 		RunE: app.runAdmin(func(ctx context.Context, _ []string) error {
-			request.Tenant, request.Role, request.Ttl = app.tenant, role.value, durationpb.New(lifetime)
+			request.Tenant, request.Role, request.Ttl = app.tenant, role.value, durationpb.New(time.Duration(lifetime))
 			response, err := callAdmin(ctx, app, adminClient.CreateToken, request)
 			if err != nil {
 				return err
@@ -48,12 +59,13 @@ admin also manages its tenant, and an operator manages the fleet.`,
 	}
 	create.Flags().StringVar(&request.User, "user", "", "the `USER` that audit records and session listings name")
 	create.Flags().StringSliceVar(&request.Vms, "vm", nil, "restrict the token to this `VM` (repeatable)")
-	create.Flags().DurationVar(&lifetime, "ttl", 0, "the token's lifetime (default: unlimited)")
+	create.Flags().StringSliceVar(&rules, "allow", nil, "restrict the token to this `RULE`, which is [service/]PATTERN:PORT[-PORT] (repeatable)")
+	create.Flags().Var(&lifetime, "ttl", "the token's lifetime, such as 12h or 30d (default: unlimited)")
 	role.defineFlag(create, create.Flags(), "role", "", "the token's `ROLE`", "member", "admin", "operator")
 	return newParentCommand("token", "Manage tokens", create, newListCommand(app, "token", listTokens, tokenColumns...), app.newTokenDeleteCommand())
 }
 
-var tokenColumns = []string{"name", "tenant", "user", "role", "vms", "expires_at", "created_at", "creator_token", "creator_user"}
+var tokenColumns = []string{"name", "tenant", "user", "role", "vms", "allow", "expires_at", "created_at", "creator_token", "creator_user"}
 
 func (app *application) newTokenDeleteCommand() *cobra.Command {
 	request := &ovgatev1.DeleteTokenRequest{}
@@ -76,9 +88,7 @@ stay valid, and are listed.`,
 			if err != nil {
 				return err
 			}
-			if gateways := response.LaggingGateways; len(gateways) > 0 {
-				fmt.Fprintln(app.Err, "ovgate: warning: these gateways end the token's sessions only once they reach the control plane again:", flattenText(strings.Join(gateways, ", ")))
-			}
+			app.warnAboutNodes("these gateways end the token's sessions only once they reach the control plane again", response.LaggingGateways)
 			if len(response.CreatedTokens) == 0 || app.isJSON() {
 				return app.printResult(response, "deleted token %s", request.Name)
 			}

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"runtime"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -101,6 +102,9 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 		Mirror: n.mirror, Fleet: n.fleet, IngressRanges: n.ingressRanges, PublicationPolicy: n.publicationPolicy, GetReleaseTime: n.getReleaseTime,
 		GatewayClient: &http.Client{Transport: gatewayTransport}, Logger: n.logger, AuditLog: n.auditLog,
 	}
+	var collection sync.WaitGroup
+	defer collection.Wait()
+	collection.Go(func() { adminServer.RunUsageCollection(ctx) })
 	mux := http.NewServeMux()
 	// Connect's own limit would read and discard the whole of an oversized body.
 	brokerPath, brokerHandler := ovgatev1connect.NewBrokerServiceHandler(ticketBroker, withoutCompression, connect.WithReadMaxBytes(maxBrokerRequestBytes))

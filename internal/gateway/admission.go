@@ -8,6 +8,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/feed"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
+	"github.com/ovgate/ovgate/internal/gateway/tenancy"
 	"github.com/ovgate/ovgate/internal/net/admission"
 	"github.com/ovgate/ovgate/internal/util/wait"
 )
@@ -27,7 +28,7 @@ type sessionOrigin uint8
 
 const (
 	originNew sessionOrigin = iota
-	// originFailover is a session whose holder has died.
+	// originFailover is a session whose holder has died. Like a transferred one, it is exempt from the limit on its tenant's sessions.
 	originFailover
 	// originTransfer is admitted even if the policy forbids it, and then reset. After a refusal it would
 	// stay with a holder that may not know the policy.
@@ -54,13 +55,17 @@ func describeRefusal(err error) *ovgatev1.Failure {
 		return nil
 	case errors.Is(err, errTicketUsed), errors.Is(err, errTokenRevoked):
 		return newFailure(ovgatev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, err)
+	case errors.Is(err, tenancy.ErrSuspended):
+		return newFailure(ovgatev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, err)
+	case errors.Is(err, tenancy.ErrSessionLimit):
+		return newFailure(ovgatev1.ErrorCode_ERROR_CODE_RESOURCE_EXHAUSTED, err)
 	}
 	return newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, err)
 }
 
 func newFailure(code ovgatev1.ErrorCode, err error) *ovgatev1.Failure {
 	failure := &ovgatev1.Failure{Code: code, Message: err.Error()}
-	if errors.Is(err, errOverloaded) || errors.Is(err, feed.ErrAccessUnconfirmed) {
+	if errors.Is(err, errOverloaded) || errors.Is(err, feed.ErrAccessUnconfirmed) || errors.Is(err, tenancy.ErrSessionLimit) {
 		failure.RetryAfterMs = uint32(admission.OverloadRetryDelay.Milliseconds())
 	}
 	return failure

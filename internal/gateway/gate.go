@@ -14,6 +14,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/feed"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
+	"github.com/ovgate/ovgate/internal/gateway/tenancy"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -60,6 +61,7 @@ func (status gateStatus) isDraining() bool {
 // decision and the drain state, so no session is admitted after a report has confirmed a drain.
 type gate struct {
 	capacity int
+	tenants  *tenancy.Table
 
 	mutex  sync.Mutex
 	status gateStatus
@@ -77,7 +79,7 @@ type gate struct {
 
 func newGate(capacity int) *gate {
 	return &gate{
-		capacity: capacity, usedTickets: map[uint64]time.Duration{}, usedConditional: newReplayFilter(maxReplayFilterSize),
+		capacity: capacity, tenants: tenancy.NewTable(), usedTickets: map[uint64]time.Duration{}, usedConditional: newReplayFilter(maxReplayFilterSize),
 		overlays: map[model.VNI]*ovgatev1.OverlayRecord{}, hintTenants: map[string]string{},
 		tenantCounts: map[string]int{}, tokenCounts: map[string]int{}, revokedTokens: map[string]time.Duration{},
 	}
@@ -239,15 +241,23 @@ func (g *gate) authorize(request *loop.Request) error {
 	if _, isRevoked := g.revokedTokens[request.Token]; isRevoked {
 		return errTokenRevoked
 	}
-	return nil
+	return g.tenants.CheckActive(request.Tenant)
 }
 
-// admitRequest counts a session, which the caller must end with releaseSession.
+// admitRequest counts a session, which the caller must end with releaseSession, and sets request.Account.
+// For a new session of a tenant with a limit, it waits for a control node.
 func (g *gate) admitRequest(request *loop.Request, origin sessionOrigin) error {
 	if err := g.authorize(request); err != nil && origin != originTransfer {
 		return err
 	}
-	return g.addSession(request)
+	err := g.addSession(request)
+	if err != nil {
+		return err
+	}
+	if request.Account, err = g.tenants.AddSession(request.Tenant, origin == originNew); err != nil {
+		g.removeSession(request.Tenant, request.Token)
+	}
+	return err
 }
 
 func (g *gate) addSession(request *loop.Request) error {
@@ -276,6 +286,11 @@ func (g *gate) addSession(request *loop.Request) error {
 
 // releaseSession ends a session of the named tenant and token.
 func (g *gate) releaseSession(tenant, token string) {
+	g.tenants.ReleaseSession(tenant)
+	g.removeSession(tenant, token)
+}
+
+func (g *gate) removeSession(tenant, token string) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.countSessionsLocked(tenant, token, -1)
@@ -339,6 +354,9 @@ func (g *gate) listViolations(deliveredUntil time.Duration) (causes []error) {
 		} else if revokedAt <= deliveredUntil-revocationRetention {
 			delete(g.revokedTokens, name)
 		}
+	}
+	if g.tenants.HasSuspendedSessions() {
+		causes = append(causes, tenancy.ErrSuspended)
 	}
 	return causes
 }

@@ -42,6 +42,7 @@ type process struct {
 	controls       *feed.Client
 	metrics        *metrics
 	closeAuditor   closeAuditor
+	usageReports   usageReports
 	current        atomic.Pointer[incarnation]
 	// secondSignal is closed by the second SIGINT or SIGTERM.
 	secondSignal <-chan struct{}
@@ -98,6 +99,8 @@ func Run(ctx context.Context, config Config, options Options) error {
 		DialContext: options.DialContext,
 	})
 	defer p.controls.Close()
+	p.usageReports.ctx, p.usageReports.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	defer p.usageReports.finish()
 	watchContext, stopWatching := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWatching()
 	go credentials.Watch(watchContext, config.Credentials, nil)

@@ -208,6 +208,10 @@ func TestGatewayRefusesOutdatedFallbackTicket(t *testing.T) {
 			u.RunSim("fault", "heal")
 			u.waitForFeed(fallbackGateway)
 		}, "unauthenticated"},
+		"tenant_suspended": {vmTarget, func(u *user) {
+			u.RunOvgate("tenant", "update", "demo", "--suspend")
+			u.waitForFeed(fallbackGateway)
+		}, "permission_denied"},
 		"gateway_draining": {vmTarget, func(u *user) { u.RunOvgate("gateway", "drain", fallbackGateway) }, "ingress_unavailable"},
 		"host_not_covered": {vmTarget, func(u *user) {
 			u.RunSim("fault", "partition", fallbackGateway, "host-0")
@@ -242,7 +246,11 @@ func TestGatewayRefusesOutdatedFallbackTicket(t *testing.T) {
 			}
 			check(t, os.WriteFile(path, withoutTLS, 0o600))
 			u.expectAttempt(test.target, test.expected, true)
-			u.expectGatewayRefusal()
+			if test.expected == "permission_denied" {
+				u.expectGatewayRefusal(test.expected)
+			} else {
+				u.expectGatewayRefusal("ingress_unavailable")
+			}
 		})
 	}
 }
@@ -286,9 +294,9 @@ func TestUnusableFallbackTicketCostsNoKeyExchange(t *testing.T) {
 	}
 }
 
-func (u *user) expectGatewayRefusal() {
+func (u *user) expectGatewayRefusal(reason string) {
 	u.t.Helper()
-	if harness.SumMetric(u.t, u.GetNode(fallbackGateway), "ovgate_gateway_refusals_total", `reason="ingress_unavailable"`) == 0 {
+	if harness.SumMetric(u.t, u.GetNode(fallbackGateway), "ovgate_gateway_refusals_total", `reason="`+reason+`"`) == 0 {
 		u.t.Error("the gateway refused no ticket")
 	}
 }
@@ -301,7 +309,7 @@ func TestFallbackTicketExpiresWithItsToken(t *testing.T) {
 	u.killGateway(u.openSession(vmTarget))
 	<-expired
 	u.expectAttempt(vmTarget, "unauthenticated", true)
-	u.expectGatewayRefusal()
+	u.expectGatewayRefusal("ingress_unavailable")
 }
 
 func TestFallbackTicketOutlivesItsBroker(t *testing.T) {

@@ -151,23 +151,25 @@ const (
 	ErrorCode_ERROR_CODE_CLIENT_TIMEOUT      ErrorCode = 9
 	ErrorCode_ERROR_CODE_CONNECTION_RESET    ErrorCode = 10
 	ErrorCode_ERROR_CODE_VM_STOPPED          ErrorCode = 11
+	ErrorCode_ERROR_CODE_PERMISSION_DENIED   ErrorCode = 300
 )
 
 // Enum value maps for ErrorCode.
 var (
 	ErrorCode_name = map[int32]string{
-		0:  "ERROR_CODE_UNSPECIFIED",
-		1:  "ERROR_CODE_INGRESS_UNAVAILABLE",
-		2:  "ERROR_CODE_UNAUTHENTICATED",
-		3:  "ERROR_CODE_NOT_FOUND",
-		4:  "ERROR_CODE_CONNECTION_REFUSED",
-		5:  "ERROR_CODE_RESOURCE_EXHAUSTED",
-		6:  "ERROR_CODE_GATEWAY_LOST",
-		7:  "ERROR_CODE_VM_GONE",
-		8:  "ERROR_CODE_HOST_TIMEOUT",
-		9:  "ERROR_CODE_CLIENT_TIMEOUT",
-		10: "ERROR_CODE_CONNECTION_RESET",
-		11: "ERROR_CODE_VM_STOPPED",
+		0:   "ERROR_CODE_UNSPECIFIED",
+		1:   "ERROR_CODE_INGRESS_UNAVAILABLE",
+		2:   "ERROR_CODE_UNAUTHENTICATED",
+		3:   "ERROR_CODE_NOT_FOUND",
+		4:   "ERROR_CODE_CONNECTION_REFUSED",
+		5:   "ERROR_CODE_RESOURCE_EXHAUSTED",
+		6:   "ERROR_CODE_GATEWAY_LOST",
+		7:   "ERROR_CODE_VM_GONE",
+		8:   "ERROR_CODE_HOST_TIMEOUT",
+		9:   "ERROR_CODE_CLIENT_TIMEOUT",
+		10:  "ERROR_CODE_CONNECTION_RESET",
+		11:  "ERROR_CODE_VM_STOPPED",
+		300: "ERROR_CODE_PERMISSION_DENIED",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":         0,
@@ -182,6 +184,7 @@ var (
 		"ERROR_CODE_CLIENT_TIMEOUT":      9,
 		"ERROR_CODE_CONNECTION_RESET":    10,
 		"ERROR_CODE_VM_STOPPED":          11,
+		"ERROR_CODE_PERMISSION_DENIED":   300,
 	}
 )
 
@@ -630,9 +633,11 @@ type Registration struct {
 	// Control nodes: the node releases no ingress address that a transferred session has.
 	RetainsForeignAddresses bool `protobuf:"varint,135,opt,name=retains_foreign_addresses,json=retainsForeignAddresses,proto3" json:"retains_foreign_addresses,omitempty"`
 	// Hosts and control nodes: the node knows HistoryMark, and RegisterHostRequest.reported_unix_us.
-	KnowsHistory  bool `protobuf:"varint,150,opt,name=knows_history,json=knowsHistory,proto3" json:"knows_history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KnowsHistory bool `protobuf:"varint,150,opt,name=knows_history,json=knowsHistory,proto3" json:"knows_history,omitempty"`
+	// Gateways and control nodes: the node applies Token.allow and the tenants' limits, and counts their usage.
+	EnforcesPolicy bool `protobuf:"varint,300,opt,name=enforces_policy,json=enforcesPolicy,proto3" json:"enforces_policy,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -808,6 +813,13 @@ func (x *Registration) GetRetainsForeignAddresses() bool {
 func (x *Registration) GetKnowsHistory() bool {
 	if x != nil {
 		return x.KnowsHistory
+	}
+	return false
+}
+
+func (x *Registration) GetEnforcesPolicy() bool {
+	if x != nil {
+		return x.EnforcesPolicy
 	}
 	return false
 }
@@ -1115,7 +1127,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xb9\x06\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xe3\x06\n" +
 	"\fRegistration\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1140,7 +1152,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x0ffences_sessions\x18F \x01(\bR\x0efencesSessions\x12'\n" +
 	"\x0fadopts_sessions\x18G \x01(\bR\x0eadoptsSessions\x12;\n" +
 	"\x19retains_foreign_addresses\x18\x87\x01 \x01(\bR\x17retainsForeignAddresses\x12$\n" +
-	"\rknows_history\x18\x96\x01 \x01(\bR\fknowsHistory\"\xa9\x01\n" +
+	"\rknows_history\x18\x96\x01 \x01(\bR\fknowsHistory\x12(\n" +
+	"\x0fenforces_policy\x18\xac\x02 \x01(\bR\x0eenforcesPolicy\"\xa9\x01\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12'\n" +
@@ -1172,7 +1185,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fROLE_CONTROL\x10\x01\x12\x10\n" +
 	"\fROLE_GATEWAY\x10\x02\x12\r\n" +
-	"\tROLE_HOST\x10\x03*\xf8\x02\n" +
+	"\tROLE_HOST\x10\x03*\x9b\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eERROR_CODE_INGRESS_UNAVAILABLE\x10\x01\x12\x1e\n" +
@@ -1186,7 +1199,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x19ERROR_CODE_CLIENT_TIMEOUT\x10\t\x12\x1f\n" +
 	"\x1bERROR_CODE_CONNECTION_RESET\x10\n" +
 	"\x12\x19\n" +
-	"\x15ERROR_CODE_VM_STOPPED\x10\v*\x92\x01\n" +
+	"\x15ERROR_CODE_VM_STOPPED\x10\v\x12!\n" +
+	"\x1cERROR_CODE_PERMISSION_DENIED\x10\xac\x02*\x92\x01\n" +
 	"\fFailureCause\x12\x1d\n" +
 	"\x19FAILURE_CAUSE_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eFAILURE_CAUSE_HOST_UNREACHABLE\x10\x01\x12 \n" +

@@ -1850,11 +1850,206 @@ func (*TransferSessionsResponse) Descriptor() ([]byte, []int) {
 	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
+type ReportUsageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batches       []*UsageBatch          `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportUsageRequest) Reset() {
+	*x = ReportUsageRequest{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportUsageRequest) ProtoMessage() {}
+
+func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportUsageRequest.ProtoReflect.Descriptor instead.
+func (*ReportUsageRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ReportUsageRequest) GetBatches() []*UsageBatch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+type ReportUsageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportUsageResponse) Reset() {
+	*x = ReportUsageResponse{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportUsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportUsageResponse) ProtoMessage() {}
+
+func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportUsageResponse.ProtoReflect.Descriptor instead.
+func (*ReportUsageResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{32}
+}
+
+type CollectUsageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The store's UsageIndex.sequences for this incarnation.
+	Incarnation    uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	StoredSequence uint64 `protobuf:"varint,2,opt,name=stored_sequence,json=storedSequence,proto3" json:"stored_sequence,omitempty"`
+	// Requests only a sealed batch, for the store. Otherwise the last batch is the one that still grows.
+	Seals bool `protobuf:"varint,3,opt,name=seals,proto3" json:"seals,omitempty"`
+	// Without seals, selects the rows of one tenant.
+	Tenant        string `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectUsageRequest) Reset() {
+	*x = CollectUsageRequest{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectUsageRequest) ProtoMessage() {}
+
+func (x *CollectUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectUsageRequest.ProtoReflect.Descriptor instead.
+func (*CollectUsageRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *CollectUsageRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *CollectUsageRequest) GetStoredSequence() uint64 {
+	if x != nil {
+		return x.StoredSequence
+	}
+	return 0
+}
+
+func (x *CollectUsageRequest) GetSeals() bool {
+	if x != nil {
+		return x.Seals
+	}
+	return false
+}
+
+func (x *CollectUsageRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+type CollectUsageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batches       []*UsageBatch          `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectUsageResponse) Reset() {
+	*x = CollectUsageResponse{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectUsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectUsageResponse) ProtoMessage() {}
+
+func (x *CollectUsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectUsageResponse.ProtoReflect.Descriptor instead.
+func (*CollectUsageResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *CollectUsageResponse) GetBatches() []*UsageBatch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
 var File_ovgate_v1_node_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/node.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x15ovgate/v1/admin.proto\x1a\x1bovgate/v1/diagnostics.proto\x1a\x14ovgate/v1/host.proto\"U\n" +
+	"\x14ovgate/v1/node.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x15ovgate/v1/admin.proto\x1a\x1bovgate/v1/diagnostics.proto\x1a\x14ovgate/v1/host.proto\x1a\x17ovgate/v1/tenancy.proto\"U\n" +
 	"\x16RegisterGatewayRequest\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.ovgate.v1.RegistrationR\fregistration\"P\n" +
 	"\x17RegisterGatewayResponse\x125\n" +
@@ -1977,7 +2172,17 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\vQuotasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x1a\n" +
-	"\x18TransferSessionsResponse2\x90\x06\n" +
+	"\x18TransferSessionsResponse\"E\n" +
+	"\x12ReportUsageRequest\x12/\n" +
+	"\abatches\x18\x01 \x03(\v2\x15.ovgate.v1.UsageBatchR\abatches\"\x15\n" +
+	"\x13ReportUsageResponse\"\x8e\x01\n" +
+	"\x13CollectUsageRequest\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12'\n" +
+	"\x0fstored_sequence\x18\x02 \x01(\x04R\x0estoredSequence\x12\x14\n" +
+	"\x05seals\x18\x03 \x01(\bR\x05seals\x12\x16\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"G\n" +
+	"\x14CollectUsageResponse\x12/\n" +
+	"\abatches\x18\x01 \x03(\v2\x15.ovgate.v1.UsageBatchR\abatches2\xac\a\n" +
 	"\vNodeService\x12X\n" +
 	"\x0fRegisterGateway\x12!.ovgate.v1.RegisterGatewayRequest\x1a\".ovgate.v1.RegisterGatewayResponse\x12O\n" +
 	"\fRegisterHost\x12\x1e.ovgate.v1.RegisterHostRequest\x1a\x1f.ovgate.v1.RegisterHostResponse\x12R\n" +
@@ -1988,7 +2193,9 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"ReportStop\x12\x1c.ovgate.v1.ReportStopRequest\x1a\x1d.ovgate.v1.ReportStopResponse\x12X\n" +
 	"\x0fLookupLocations\x12!.ovgate.v1.LookupLocationsRequest\x1a\".ovgate.v1.LookupLocationsResponse\x12R\n" +
 	"\rReportVerdict\x12\x1f.ovgate.v1.ReportVerdictRequest\x1a .ovgate.v1.ReportVerdictResponse\x12^\n" +
-	"\x11ReportRevocations\x12#.ovgate.v1.ReportRevocationsRequest\x1a$.ovgate.v1.ReportRevocationsResponse2\xd3\x04\n" +
+	"\x11ReportRevocations\x12#.ovgate.v1.ReportRevocationsRequest\x1a$.ovgate.v1.ReportRevocationsResponse\x12L\n" +
+	"\vShareLimits\x12\x1d.ovgate.v1.ShareLimitsRequest\x1a\x1e.ovgate.v1.ShareLimitsResponse\x12L\n" +
+	"\vReportUsage\x12\x1d.ovgate.v1.ReportUsageRequest\x1a\x1e.ovgate.v1.ReportUsageResponse2\xa4\x05\n" +
 	"\x0eGatewayService\x12O\n" +
 	"\fListSessions\x12\x1e.ovgate.v1.ListSessionsRequest\x1a\x1f.ovgate.v1.ListSessionsResponse\x12R\n" +
 	"\rDeleteSession\x12\x1f.ovgate.v1.DeleteSessionRequest\x1a .ovgate.v1.DeleteSessionResponse\x12X\n" +
@@ -1996,7 +2203,8 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\tProbeHost\x12\x1b.ovgate.v1.ProbeHostRequest\x1a\x1c.ovgate.v1.ProbeHostResponse\x12[\n" +
 	"\x10ListVMMigrations\x12\".ovgate.v1.ListVMMigrationsRequest\x1a#.ovgate.v1.ListVMMigrationsResponse\x12@\n" +
 	"\aGetLoad\x12\x19.ovgate.v1.GetLoadRequest\x1a\x1a.ovgate.v1.GetLoadResponse\x12[\n" +
-	"\x10TransferSessions\x12\".ovgate.v1.TransferSessionsRequest\x1a#.ovgate.v1.TransferSessionsResponseB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"\x10TransferSessions\x12\".ovgate.v1.TransferSessionsRequest\x1a#.ovgate.v1.TransferSessionsResponse\x12O\n" +
+	"\fCollectUsage\x12\x1e.ovgate.v1.CollectUsageRequest\x1a\x1f.ovgate.v1.CollectUsageResponseB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_node_proto_rawDescOnce sync.Once
@@ -2010,7 +2218,7 @@ func file_ovgate_v1_node_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_node_proto_rawDescData
 }
 
-var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_ovgate_v1_node_proto_goTypes = []any{
 	(*RegisterGatewayRequest)(nil),    // 0: ovgate.v1.RegisterGatewayRequest
 	(*RegisterGatewayResponse)(nil),   // 1: ovgate.v1.RegisterGatewayResponse
@@ -2043,82 +2251,97 @@ var file_ovgate_v1_node_proto_goTypes = []any{
 	(*GetLoadResponse)(nil),           // 28: ovgate.v1.GetLoadResponse
 	(*TransferSessionsRequest)(nil),   // 29: ovgate.v1.TransferSessionsRequest
 	(*TransferSessionsResponse)(nil),  // 30: ovgate.v1.TransferSessionsResponse
-	nil,                               // 31: ovgate.v1.TransferSessionsRequest.QuotasEntry
-	(*Registration)(nil),              // 32: ovgate.v1.Registration
-	(*Signed)(nil),                    // 33: ovgate.v1.Signed
-	(*TransferStatus)(nil),            // 34: ovgate.v1.TransferStatus
-	(*Location)(nil),                  // 35: ovgate.v1.Location
-	(*VMIdentity)(nil),                // 36: ovgate.v1.VMIdentity
-	(*ListSessionsRequest)(nil),       // 37: ovgate.v1.ListSessionsRequest
-	(*DeleteSessionRequest)(nil),      // 38: ovgate.v1.DeleteSessionRequest
-	(*ProbeHostRequest)(nil),          // 39: ovgate.v1.ProbeHostRequest
-	(*ListVMMigrationsRequest)(nil),   // 40: ovgate.v1.ListVMMigrationsRequest
-	(*ListSessionsResponse)(nil),      // 41: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionResponse)(nil),     // 42: ovgate.v1.DeleteSessionResponse
-	(*ProbeHostResponse)(nil),         // 43: ovgate.v1.ProbeHostResponse
-	(*ListVMMigrationsResponse)(nil),  // 44: ovgate.v1.ListVMMigrationsResponse
+	(*ReportUsageRequest)(nil),        // 31: ovgate.v1.ReportUsageRequest
+	(*ReportUsageResponse)(nil),       // 32: ovgate.v1.ReportUsageResponse
+	(*CollectUsageRequest)(nil),       // 33: ovgate.v1.CollectUsageRequest
+	(*CollectUsageResponse)(nil),      // 34: ovgate.v1.CollectUsageResponse
+	nil,                               // 35: ovgate.v1.TransferSessionsRequest.QuotasEntry
+	(*Registration)(nil),              // 36: ovgate.v1.Registration
+	(*Signed)(nil),                    // 37: ovgate.v1.Signed
+	(*TransferStatus)(nil),            // 38: ovgate.v1.TransferStatus
+	(*Location)(nil),                  // 39: ovgate.v1.Location
+	(*VMIdentity)(nil),                // 40: ovgate.v1.VMIdentity
+	(*UsageBatch)(nil),                // 41: ovgate.v1.UsageBatch
+	(*ShareLimitsRequest)(nil),        // 42: ovgate.v1.ShareLimitsRequest
+	(*ListSessionsRequest)(nil),       // 43: ovgate.v1.ListSessionsRequest
+	(*DeleteSessionRequest)(nil),      // 44: ovgate.v1.DeleteSessionRequest
+	(*ProbeHostRequest)(nil),          // 45: ovgate.v1.ProbeHostRequest
+	(*ListVMMigrationsRequest)(nil),   // 46: ovgate.v1.ListVMMigrationsRequest
+	(*ShareLimitsResponse)(nil),       // 47: ovgate.v1.ShareLimitsResponse
+	(*ListSessionsResponse)(nil),      // 48: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionResponse)(nil),     // 49: ovgate.v1.DeleteSessionResponse
+	(*ProbeHostResponse)(nil),         // 50: ovgate.v1.ProbeHostResponse
+	(*ListVMMigrationsResponse)(nil),  // 51: ovgate.v1.ListVMMigrationsResponse
 }
 var file_ovgate_v1_node_proto_depIdxs = []int32{
-	32, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
-	33, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
-	33, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
+	36, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
+	37, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
+	37, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
 	8,  // 3: ovgate.v1.ReportGatewayRequest.heard_hosts:type_name -> ovgate.v1.HeardHosts
 	9,  // 4: ovgate.v1.ReportGatewayRequest.heard_host_changes:type_name -> ovgate.v1.HeardHostChanges
 	4,  // 5: ovgate.v1.ReportGatewayRequest.drain:type_name -> ovgate.v1.Drain
 	6,  // 6: ovgate.v1.ReportGatewayRequest.lost_ports:type_name -> ovgate.v1.ReleasedPort
-	34, // 7: ovgate.v1.ReportGatewayRequest.transfer_status:type_name -> ovgate.v1.TransferStatus
+	38, // 7: ovgate.v1.ReportGatewayRequest.transfer_status:type_name -> ovgate.v1.TransferStatus
 	6,  // 8: ovgate.v1.PortUses.uses:type_name -> ovgate.v1.ReleasedPort
 	11, // 9: ovgate.v1.ReportGatewayResponse.publications:type_name -> ovgate.v1.PublicationStatus
-	35, // 10: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
-	35, // 11: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
-	33, // 12: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
-	35, // 13: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
+	39, // 10: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
+	39, // 11: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
+	37, // 12: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
+	39, // 13: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
 	15, // 14: ovgate.v1.ReportDomainRequest.departure:type_name -> ovgate.v1.DomainDeparture
-	36, // 15: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
-	35, // 16: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
+	40, // 15: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
+	39, // 16: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
 	13, // 17: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
-	35, // 18: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	33, // 19: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
-	33, // 20: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
-	34, // 21: ovgate.v1.GetLoadResponse.transfer_status:type_name -> ovgate.v1.TransferStatus
-	31, // 22: ovgate.v1.TransferSessionsRequest.quotas:type_name -> ovgate.v1.TransferSessionsRequest.QuotasEntry
-	0,  // 23: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
-	2,  // 24: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
-	5,  // 25: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
-	12, // 26: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
-	14, // 27: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
-	17, // 28: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
-	19, // 29: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
-	21, // 30: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
-	23, // 31: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
-	37, // 32: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	38, // 33: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	25, // 34: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
-	39, // 35: ovgate.v1.GatewayService.ProbeHost:input_type -> ovgate.v1.ProbeHostRequest
-	40, // 36: ovgate.v1.GatewayService.ListVMMigrations:input_type -> ovgate.v1.ListVMMigrationsRequest
-	27, // 37: ovgate.v1.GatewayService.GetLoad:input_type -> ovgate.v1.GetLoadRequest
-	29, // 38: ovgate.v1.GatewayService.TransferSessions:input_type -> ovgate.v1.TransferSessionsRequest
-	1,  // 39: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 40: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	10, // 41: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	13, // 42: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	16, // 43: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
-	18, // 44: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
-	20, // 45: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	22, // 46: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	24, // 47: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
-	41, // 48: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	42, // 49: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	26, // 50: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
-	43, // 51: ovgate.v1.GatewayService.ProbeHost:output_type -> ovgate.v1.ProbeHostResponse
-	44, // 52: ovgate.v1.GatewayService.ListVMMigrations:output_type -> ovgate.v1.ListVMMigrationsResponse
-	28, // 53: ovgate.v1.GatewayService.GetLoad:output_type -> ovgate.v1.GetLoadResponse
-	30, // 54: ovgate.v1.GatewayService.TransferSessions:output_type -> ovgate.v1.TransferSessionsResponse
-	39, // [39:55] is the sub-list for method output_type
-	23, // [23:39] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	39, // 18: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	37, // 19: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	37, // 20: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
+	38, // 21: ovgate.v1.GetLoadResponse.transfer_status:type_name -> ovgate.v1.TransferStatus
+	35, // 22: ovgate.v1.TransferSessionsRequest.quotas:type_name -> ovgate.v1.TransferSessionsRequest.QuotasEntry
+	41, // 23: ovgate.v1.ReportUsageRequest.batches:type_name -> ovgate.v1.UsageBatch
+	41, // 24: ovgate.v1.CollectUsageResponse.batches:type_name -> ovgate.v1.UsageBatch
+	0,  // 25: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
+	2,  // 26: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
+	5,  // 27: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
+	12, // 28: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
+	14, // 29: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
+	17, // 30: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
+	19, // 31: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
+	21, // 32: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
+	23, // 33: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
+	42, // 34: ovgate.v1.NodeService.ShareLimits:input_type -> ovgate.v1.ShareLimitsRequest
+	31, // 35: ovgate.v1.NodeService.ReportUsage:input_type -> ovgate.v1.ReportUsageRequest
+	43, // 36: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	44, // 37: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	25, // 38: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	45, // 39: ovgate.v1.GatewayService.ProbeHost:input_type -> ovgate.v1.ProbeHostRequest
+	46, // 40: ovgate.v1.GatewayService.ListVMMigrations:input_type -> ovgate.v1.ListVMMigrationsRequest
+	27, // 41: ovgate.v1.GatewayService.GetLoad:input_type -> ovgate.v1.GetLoadRequest
+	29, // 42: ovgate.v1.GatewayService.TransferSessions:input_type -> ovgate.v1.TransferSessionsRequest
+	33, // 43: ovgate.v1.GatewayService.CollectUsage:input_type -> ovgate.v1.CollectUsageRequest
+	1,  // 44: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 45: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	10, // 46: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	13, // 47: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	16, // 48: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
+	18, // 49: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
+	20, // 50: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	22, // 51: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	24, // 52: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
+	47, // 53: ovgate.v1.NodeService.ShareLimits:output_type -> ovgate.v1.ShareLimitsResponse
+	32, // 54: ovgate.v1.NodeService.ReportUsage:output_type -> ovgate.v1.ReportUsageResponse
+	48, // 55: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	49, // 56: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	26, // 57: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	50, // 58: ovgate.v1.GatewayService.ProbeHost:output_type -> ovgate.v1.ProbeHostResponse
+	51, // 59: ovgate.v1.GatewayService.ListVMMigrations:output_type -> ovgate.v1.ListVMMigrationsResponse
+	28, // 60: ovgate.v1.GatewayService.GetLoad:output_type -> ovgate.v1.GetLoadResponse
+	30, // 61: ovgate.v1.GatewayService.TransferSessions:output_type -> ovgate.v1.TransferSessionsResponse
+	34, // 62: ovgate.v1.GatewayService.CollectUsage:output_type -> ovgate.v1.CollectUsageResponse
+	44, // [44:63] is the sub-list for method output_type
+	25, // [25:44] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_node_proto_init() }
@@ -2130,13 +2353,14 @@ func file_ovgate_v1_node_proto_init() {
 	file_ovgate_v1_admin_proto_init()
 	file_ovgate_v1_diagnostics_proto_init()
 	file_ovgate_v1_host_proto_init()
+	file_ovgate_v1_tenancy_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_node_proto_rawDesc), len(file_ovgate_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

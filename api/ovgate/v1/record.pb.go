@@ -43,6 +43,8 @@ type Record struct {
 	//	*Record_ExpiredPortUseUnixMs
 	//	*Record_UnregisteredVm
 	//	*Record_History
+	//	*Record_UsageIndex
+	//	*Record_UsageTotals
 	Body isRecord_Body `protobuf_oneof:"body"`
 	// Set for an overlay. It is outside Overlay because the API must not list it.
 	AdmissionHint string `protobuf:"bytes,10,opt,name=admission_hint,json=admissionHint,proto3" json:"admission_hint,omitempty"`
@@ -240,6 +242,24 @@ func (x *Record) GetHistory() *History {
 	return nil
 }
 
+func (x *Record) GetUsageIndex() *UsageIndex {
+	if x != nil {
+		if x, ok := x.Body.(*Record_UsageIndex); ok {
+			return x.UsageIndex
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetUsageTotals() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Record_UsageTotals); ok {
+			return x.UsageTotals
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetAdmissionHint() string {
 	if x != nil {
 		return x.AdmissionHint
@@ -324,6 +344,15 @@ type Record_History struct {
 	History *History `protobuf:"bytes,150,opt,name=history,proto3,oneof"`
 }
 
+type Record_UsageIndex struct {
+	UsageIndex *UsageIndex `protobuf:"bytes,300,opt,name=usage_index,json=usageIndex,proto3,oneof"`
+}
+
+type Record_UsageTotals struct {
+	// An encoded UsageTotals, which only its readers decode.
+	UsageTotals []byte `protobuf:"bytes,301,opt,name=usage_totals,json=usageTotals,proto3,oneof"`
+}
+
 func (*Record_Tenant) isRecord_Body() {}
 
 func (*Record_Overlay) isRecord_Body() {}
@@ -357,6 +386,10 @@ func (*Record_ExpiredPortUseUnixMs) isRecord_Body() {}
 func (*Record_UnregisteredVm) isRecord_Body() {}
 
 func (*Record_History) isRecord_Body() {}
+
+func (*Record_UsageIndex) isRecord_Body() {}
+
+func (*Record_UsageTotals) isRecord_Body() {}
 
 // TokenRevocation replaces a deleted token whose sessions must end, until every gateway has received it.
 type TokenRevocation struct {
@@ -412,11 +445,13 @@ func (x *TokenRevocation) GetTenant() string {
 }
 
 type StoredToken struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	SecretSha256  []byte                 `protobuf:"bytes,2,opt,name=secret_sha256,json=secretSha256,proto3" json:"secret_sha256,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Token        *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	SecretSha256 []byte                 `protobuf:"bytes,2,opt,name=secret_sha256,json=secretSha256,proto3" json:"secret_sha256,omitempty"`
+	// Replaces secret_sha256 if the token has rules. So a control node of 19bcf43, which would ignore them, accepts no secret for it.
+	RestrictedSecretSha256 []byte `protobuf:"bytes,300,opt,name=restricted_secret_sha256,json=restrictedSecretSha256,proto3" json:"restricted_secret_sha256,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StoredToken) Reset() {
@@ -459,6 +494,13 @@ func (x *StoredToken) GetToken() *Token {
 func (x *StoredToken) GetSecretSha256() []byte {
 	if x != nil {
 		return x.SecretSha256
+	}
+	return nil
+}
+
+func (x *StoredToken) GetRestrictedSecretSha256() []byte {
+	if x != nil {
+		return x.RestrictedSecretSha256
 	}
 	return nil
 }
@@ -970,7 +1012,7 @@ var File_ovgate_v1_record_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\"\xb3\a\n" +
+	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\x1a\x17ovgate/v1/tenancy.proto\"\x94\b\n" +
 	"\x06Record\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x11.ovgate.v1.TenantH\x00R\x06tenant\x12.\n" +
 	"\aoverlay\x18\x02 \x01(\v2\x12.ovgate.v1.OverlayH\x00R\aoverlay\x12.\n" +
@@ -990,16 +1032,20 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\vauthorities\x18\x1f \x01(\v2\x11.ovgate.v1.SignedH\x00R\vauthorities\x128\n" +
 	"\x18expired_port_use_unix_ms\x18( \x01(\x03H\x00R\x14expiredPortUseUnixMs\x12D\n" +
 	"\x0funregistered_vm\x18) \x01(\v2\x19.ovgate.v1.UnregisteredVMH\x00R\x0eunregisteredVm\x12/\n" +
-	"\ahistory\x18\x96\x01 \x01(\v2\x12.ovgate.v1.HistoryH\x00R\ahistory\x12%\n" +
+	"\ahistory\x18\x96\x01 \x01(\v2\x12.ovgate.v1.HistoryH\x00R\ahistory\x129\n" +
+	"\vusage_index\x18\xac\x02 \x01(\v2\x15.ovgate.v1.UsageIndexH\x00R\n" +
+	"usageIndex\x12$\n" +
+	"\fusage_totals\x18\xad\x02 \x01(\fH\x00R\vusageTotals\x12%\n" +
 	"\x0eadmission_hint\x18\n" +
 	" \x01(\tR\radmissionHintB\x06\n" +
 	"\x04body\"=\n" +
 	"\x0fTokenRevocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"Z\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\x95\x01\n" +
 	"\vStoredToken\x12&\n" +
 	"\x05token\x18\x01 \x01(\v2\x10.ovgate.v1.TokenR\x05token\x12#\n" +
-	"\rsecret_sha256\x18\x02 \x01(\fR\fsecretSha256\"\x8a\x01\n" +
+	"\rsecret_sha256\x18\x02 \x01(\fR\fsecretSha256\x129\n" +
+	"\x18restricted_secret_sha256\x18\xac\x02 \x01(\fR\x16restrictedSecretSha256\"\x8a\x01\n" +
 	"\x0eUnregisteredVM\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03vni\x18\x02 \x01(\rR\x03vni\x12\x18\n" +
@@ -1077,8 +1123,9 @@ var file_ovgate_v1_record_proto_goTypes = []any{
 	(*Revocation)(nil),      // 14: ovgate.v1.Revocation
 	(*ReleasedPort)(nil),    // 15: ovgate.v1.ReleasedPort
 	(*Signed)(nil),          // 16: ovgate.v1.Signed
-	(*Token)(nil),           // 17: ovgate.v1.Token
-	(*Registration)(nil),    // 18: ovgate.v1.Registration
+	(*UsageIndex)(nil),      // 17: ovgate.v1.UsageIndex
+	(*Token)(nil),           // 18: ovgate.v1.Token
+	(*Registration)(nil),    // 19: ovgate.v1.Registration
 }
 var file_ovgate_v1_record_proto_depIdxs = []int32{
 	9,  // 0: ovgate.v1.Record.tenant:type_name -> ovgate.v1.Tenant
@@ -1096,20 +1143,21 @@ var file_ovgate_v1_record_proto_depIdxs = []int32{
 	16, // 12: ovgate.v1.Record.authorities:type_name -> ovgate.v1.Signed
 	3,  // 13: ovgate.v1.Record.unregistered_vm:type_name -> ovgate.v1.UnregisteredVM
 	5,  // 14: ovgate.v1.Record.history:type_name -> ovgate.v1.History
-	17, // 15: ovgate.v1.StoredToken.token:type_name -> ovgate.v1.Token
-	11, // 16: ovgate.v1.StoredVM.location:type_name -> ovgate.v1.Location
-	16, // 17: ovgate.v1.StoredVM.grants:type_name -> ovgate.v1.Signed
-	6,  // 18: ovgate.v1.History.terms:type_name -> ovgate.v1.Term
-	18, // 19: ovgate.v1.StoredNode.registration:type_name -> ovgate.v1.Registration
-	16, // 20: ovgate.v1.StoredNode.signed:type_name -> ovgate.v1.Signed
-	18, // 21: ovgate.v1.StoredGateway.registration:type_name -> ovgate.v1.Registration
-	16, // 22: ovgate.v1.StoredGateway.signed:type_name -> ovgate.v1.Signed
-	16, // 23: ovgate.v1.StoredGateway.verdict:type_name -> ovgate.v1.Signed
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 15: ovgate.v1.Record.usage_index:type_name -> ovgate.v1.UsageIndex
+	18, // 16: ovgate.v1.StoredToken.token:type_name -> ovgate.v1.Token
+	11, // 17: ovgate.v1.StoredVM.location:type_name -> ovgate.v1.Location
+	16, // 18: ovgate.v1.StoredVM.grants:type_name -> ovgate.v1.Signed
+	6,  // 19: ovgate.v1.History.terms:type_name -> ovgate.v1.Term
+	19, // 20: ovgate.v1.StoredNode.registration:type_name -> ovgate.v1.Registration
+	16, // 21: ovgate.v1.StoredNode.signed:type_name -> ovgate.v1.Signed
+	19, // 22: ovgate.v1.StoredGateway.registration:type_name -> ovgate.v1.Registration
+	16, // 23: ovgate.v1.StoredGateway.signed:type_name -> ovgate.v1.Signed
+	16, // 24: ovgate.v1.StoredGateway.verdict:type_name -> ovgate.v1.Signed
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_record_proto_init() }
@@ -1120,6 +1168,7 @@ func file_ovgate_v1_record_proto_init() {
 	file_ovgate_v1_admin_proto_init()
 	file_ovgate_v1_common_proto_init()
 	file_ovgate_v1_node_proto_init()
+	file_ovgate_v1_tenancy_proto_init()
 	file_ovgate_v1_record_proto_msgTypes[0].OneofWrappers = []any{
 		(*Record_Tenant)(nil),
 		(*Record_Overlay)(nil),
@@ -1138,6 +1187,8 @@ func file_ovgate_v1_record_proto_init() {
 		(*Record_ExpiredPortUseUnixMs)(nil),
 		(*Record_UnregisteredVm)(nil),
 		(*Record_History)(nil),
+		(*Record_UsageIndex)(nil),
+		(*Record_UsageTotals)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -149,6 +149,8 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 		}
 	case *ovgatev1.FeedRecord_TokenRevocation:
 		callHandler(receiver.handler.TokenRevocation, body.TokenRevocation)
+	case *ovgatev1.FeedRecord_Tenant:
+		callHandler(receiver.handler.Tenant, body.Tenant)
 	case *ovgatev1.FeedRecord_HostRemoval:
 		delete(receiver.hosts, body.HostRemoval)
 		callHandler(receiver.handler.HostRemoval, body.HostRemoval)

@@ -59,6 +59,8 @@ type Handler struct {
 	HostRemoval func(name string)
 	// TokenRevocation names a deleted token whose sessions must end.
 	TokenRevocation func(name string)
+	// Tenant receives no deletion for a tenant that a snapshot lacks, since a control node of 19bcf43 sends none of them.
+	Tenant func(*ovgatev1.TenantRecord)
 	// Location receives records in any order. A snapshot includes the deletions of the last hour.
 	Location func(model.Location)
 	// Existence precedes each location of a snapshot that is no deletion. The store has had the VM

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/internal/control/directory"
 )
 
@@ -44,10 +46,38 @@ func (server *Server) authorizeRequest(request *http.Request) (presented authori
 			return presented, err
 		}
 	}
-	if err := presented.caller.RequireRole(cmp.Or(requiredRoles[request.URL.Path], directory.RoleOperator)); err != nil {
+	if err := authorizeProcedure(presented.caller, request.URL.Path); err != nil {
 		return presented, cmp.Or(server.confirmCaller(presented.addToContext(request.Context())), err)
 	}
 	return presented, nil
+}
+
+// restrictedAdminProcedures are all that an admin's token with rules has beyond a member's. Others, such
+// as the publication of a service, would let it reach more than its rules allow.
+var restrictedAdminProcedures = []string{
+	ovgatev1connect.AdminServiceCreateTokenProcedure, ovgatev1connect.AdminServiceListTokensProcedure, ovgatev1connect.AdminServiceDeleteTokenProcedure,
+}
+
+func authorizeProcedure(caller directory.Caller, procedure string) error {
+	role := cmp.Or(requiredRoles[procedure], directory.RoleOperator)
+	if err := caller.RequireRole(role); err != nil {
+		return err
+	}
+	if role != directory.RoleMember && caller.IsRestricted() && !slices.Contains(restrictedAdminProcedures, procedure) {
+		return directory.NewError(connect.CodePermissionDenied, "an admin's token with rules manages only the tokens within those rules")
+	}
+	return nil
+}
+
+// checkSuspension refuses the writes of a suspended tenant's admins, except those that take access away.
+func checkSuspension(ctx context.Context, state *directory.State) error {
+	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
+		switch call.Spec().Procedure {
+		case ovgatev1connect.AdminServiceDeleteTokenProcedure, ovgatev1connect.AdminServiceRevokeUserProcedure, ovgatev1connect.AdminServiceUnpublishServiceProcedure:
+			return nil
+		}
+	}
+	return state.CheckActive(getCaller(ctx).Tenant)
 }
 
 func (presented authorization) addToContext(ctx context.Context) context.Context {

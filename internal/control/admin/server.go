@@ -50,6 +50,8 @@ var requiredRoles = map[string]string{
 	ovgatev1connect.AdminServiceCreateTokenProcedure:           directory.RoleAdmin,
 	ovgatev1connect.AdminServiceListTokensProcedure:            directory.RoleAdmin,
 	ovgatev1connect.AdminServiceDeleteTokenProcedure:           directory.RoleAdmin,
+	ovgatev1connect.AdminServiceRevokeUserProcedure:            directory.RoleAdmin,
+	ovgatev1connect.AdminServiceGetUsageProcedure:              directory.RoleAdmin,
 	ovgatev1connect.AdminServiceDeleteVMsProcedure:             directory.RoleAdmin,
 	ovgatev1connect.AdminServiceCreateServiceProcedure:         directory.RoleAdmin,
 	ovgatev1connect.AdminServiceUpdateServiceBackendsProcedure: directory.RoleAdmin,

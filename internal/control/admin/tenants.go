@@ -49,7 +49,7 @@ func (server *Server) UpdateTenant(ctx context.Context, request *ovgatev1.Update
 	if err != nil {
 		return nil, err
 	}
-	response := &ovgatev1.UpdateTenantResponse{CaPin: server.GetAuthorityPin()}
+	response := &ovgatev1.UpdateTenantResponse{CaPin: server.GetAuthorityPin(), LaggingGateways: server.listLaggingGateways()}
 	return response, server.writeChange(ctx, func(transaction *directory.Transaction) ([]audit.Record, error) {
 		err := transaction.UpdateTenant(request)
 		if err == nil && request.IdentityProvider != nil {
@@ -57,6 +57,9 @@ func (server *Server) UpdateTenant(ctx context.Context, request *ovgatev1.Update
 		}
 		tenant := transaction.DescribeTenant(request.Name)
 		response.Tenant = tenant
+		if request.GetMaxSessions() > 0 || request.GetMaxMbit() > 0 || request.GetSuspended() {
+			response.OutdatedNodes = transaction.ListOutdatedNodes()
+		}
 		return describeChange(request.Name, request.Name, slog.Uint64("max_sessions", uint64(tenant.GetMaxSessions())),
 			slog.Uint64("max_mbit", uint64(tenant.GetMaxMbit())), slog.Bool("suspended", tenant.GetSuspended()), describeProvider(tenant.GetIdentityProvider())), err
 	})

@@ -16,16 +16,20 @@ import (
 	"github.com/ovgate/ovgate/internal/control/directory"
 )
 
-// CreateToken implements AdminService. An admin's new token expires no later than its own.
+// CreateToken implements AdminService. An admin's new token expires no later than its own, and reaches nothing that its own cannot.
 func (server *Server) CreateToken(ctx context.Context, request *ovgatev1.CreateTokenRequest) (*ovgatev1.CreateTokenResponse, error) {
 	caller := getCaller(ctx)
 	template := &ovgatev1.Token{
-		User: request.User, Role: cmp.Or(request.Role, directory.RoleMember), Vms: request.Vms,
-		CreatorToken: caller.Name, CreatorUser: caller.User, CreatedAt: timestamppb.Now(),
+		User: request.User, Role: cmp.Or(request.Role, directory.RoleMember),
+		CreatorToken: caller.Name, CreatorUser: caller.User, CreatedAt: timestamppb.Now(), AncestorUsers: caller.ListLineage(),
 	}
+	template.Vms, template.Allow = directory.SplitRestrictions(request.Vms)
 	err := caller.RequireRole(template.Role)
 	if err == nil && template.Role != directory.RoleOperator {
 		template.Tenant, err = caller.SelectTenant(request.Tenant)
+	}
+	if err == nil {
+		err = caller.CheckDelegation(template)
 	}
 	if err != nil {
 		return nil, err
@@ -56,6 +60,8 @@ func (server *Server) ListTokens(ctx context.Context, request *ovgatev1.ListToke
 			}
 		}
 	})
+	// The comparison of rules can take long, so it holds no lock.
+	response.Tokens = slices.DeleteFunc(response.Tokens, func(token *ovgatev1.Token) bool { return !getCaller(ctx).Covers(token) })
 	if err == nil {
 		response.Tokens, response.NextPageToken, err = selectPage(request, response.Tokens, getPageKey)
 	}
@@ -65,6 +71,11 @@ func (server *Server) ListTokens(ctx context.Context, request *ovgatev1.ListToke
 // DeleteToken implements AdminService.
 func (server *Server) DeleteToken(ctx context.Context, request *ovgatev1.DeleteTokenRequest) (*ovgatev1.DeleteTokenResponse, error) {
 	tenant := getCaller(ctx).Tenant
+	var token *ovgatev1.Token
+	server.Mirror.Read(func(state *directory.State) { token = state.Tokens[request.Name].GetToken() })
+	if getCaller(ctx).IsRestricted() && (token == nil || !getCaller(ctx).Covers(token)) {
+		return nil, directory.NewError(connect.CodeNotFound, "token %.80q does not exist", request.Name)
+	}
 	if err := server.writeChange(ctx, func(transaction *directory.Transaction) ([]audit.Record, error) {
 		return describeChange(tenant, request.Name, slog.Bool("keep_sessions", request.KeepSessions)), transaction.DeleteToken(tenant, request.Name, request.KeepSessions)
 	}); err != nil {
@@ -74,16 +85,25 @@ func (server *Server) DeleteToken(ctx context.Context, request *ovgatev1.DeleteT
 	server.Mirror.Read(func(state *directory.State) {
 		// The token creates no other after its deletion, so this list is complete.
 		response.CreatedTokens = state.ListCreatedTokens(request.Name)
+	})
+	sortByTenantAndName(response.CreatedTokens)
+	if !request.KeepSessions {
+		response.LaggingGateways = server.listLaggingGateways()
+	}
+	return response, nil
+}
+
+// listLaggingGateways returns the sorted names of the gateways that are not current with the directory.
+func (server *Server) listLaggingGateways() (names []string) {
+	server.Mirror.Read(func(state *directory.State) {
 		for _, gateway := range server.Fleet.ListGateways(state) {
-			if !request.KeepSessions && time.Since(gateway.GetFeedTime()) > feed.MaxAccessAge {
-				response.LaggingGateways = append(response.LaggingGateways, gateway.Record.Registration.Name)
+			if time.Since(gateway.GetFeedTime()) > feed.MaxAccessAge {
+				names = append(names, gateway.Record.Registration.Name)
 			}
 		}
 	})
-	sortByTenantAndName(response.CreatedTokens)
-	slices.Sort(response.LaggingGateways)
-	response.LaggingGateways = slices.Compact(response.LaggingGateways)
-	return response, nil
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // GetIdentity implements AdminService.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 
@@ -13,7 +14,7 @@ import (
 // writeChange commits mutate if the caller's token is valid in the same transaction. Every write of the service uses it.
 func (server *Server) writeChange(ctx context.Context, mutate audit.Mutation) error {
 	return server.AuditLog.Write(ctx, server.Mirror.Catalog, describeCall(ctx), func(transaction *directory.Transaction) ([]audit.Record, error) {
-		if err := checkCaller(ctx, transaction.State); err != nil {
+		if err := cmp.Or(checkCaller(ctx, transaction.State), checkSuspension(ctx, transaction.State)); err != nil {
 			return nil, err
 		}
 		return mutate(transaction)

@@ -32,6 +32,7 @@ const (
 var connectCodes = map[ovgatev1.ErrorCode]connect.Code{
 	ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE: connect.CodeUnavailable,
 	ovgatev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED:     connect.CodeUnauthenticated,
+	ovgatev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED:   connect.CodePermissionDenied,
 	ovgatev1.ErrorCode_ERROR_CODE_NOT_FOUND:           connect.CodeNotFound,
 	ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_REFUSED:  connect.CodeFailedPrecondition,
 	ovgatev1.ErrorCode_ERROR_CODE_RESOURCE_EXHAUSTED:  connect.CodeResourceExhausted,
@@ -285,7 +286,7 @@ func (broker *Broker) GetAuthority(ctx context.Context, request *ovgatev1.GetAut
 	if err != nil {
 		return nil, err
 	}
-	response := &ovgatev1.GetAuthorityResponse{CaPem: ca, Proof: admission.ComputeAuthorityProof(stored.SecretSha256, ca)}
+	response := &ovgatev1.GetAuthorityResponse{CaPem: ca, Proof: admission.ComputeAuthorityProof(directory.GetSecretHash(stored), ca)}
 	broker.config.Directory.Read(func(state *directory.State) { response.Rotations = append(state.ListRotations(), current) })
 	return response, nil
 }

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -16,7 +17,6 @@ import (
 )
 
 const (
-	servicePrefix = "service/"
 	// maxTargetCount bounds the backends that one session tries, and so the size of a ticket.
 	maxTargetCount = 8
 	// maxOfferWitnessCount bounds the gateways that a client asks before it uses an offer.
@@ -41,8 +41,11 @@ type refusal struct {
 // newMiss converts an error of the directory.
 func newMiss(err error) *refusal {
 	denied := &refusal{code: ovgatev1.ErrorCode_ERROR_CODE_NOT_FOUND, message: directory.GetErrorMessage(err), isMiss: true}
-	if connect.CodeOf(err) == connect.CodeUnauthenticated {
+	switch connect.CodeOf(err) {
+	case connect.CodeUnauthenticated:
 		denied.code = ovgatev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED
+	case connect.CodePermissionDenied:
+		denied.code = ovgatev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED
 	}
 	return denied
 }
@@ -78,19 +81,24 @@ func resolveDestination(state *directory.State, caller directory.Caller, request
 		return destination{}, newMiss(err)
 	}
 	resolved := destination{port: request.Port}
-	if name, isService := strings.CutPrefix(request.Target, servicePrefix); isService {
+	if name, isService := strings.CutPrefix(request.Target, directory.ServicePrefix); isService {
 		service, err := state.ResolveService(tenant, name)
 		if err != nil {
 			return destination{}, newMiss(err)
 		}
-		if request.Port != 0 && request.Port != service.Port {
-			return destination{}, newConnectionRefused("service %q is on port %d, not %d", name, service.Port, request.Port)
-		}
-		resolved.service, resolved.port = name, service.Port
+		resolved.service, resolved.port = name, cmp.Or(request.Port, service.Port)
+		// A rule for the service allows all its backends. Without one, the token reaches those that it could connect to itself.
+		denial := caller.Authorize(request.Target, resolved.port)
 		for _, index := range random.Perm(len(service.Backends)) {
-			if vm := state.GetBackend(service, service.Backends[index]); vm != nil && caller.AllowsVM(vm.Name) {
+			if vm := state.GetBackend(service, service.Backends[index]); vm != nil && (denial == nil || caller.Authorize(vm.Name, resolved.port) == nil) {
 				resolved.vms = append(resolved.vms, vm)
 			}
+		}
+		if len(resolved.vms) == 0 && denial != nil && len(caller.Allow) > 0 {
+			return destination{}, newMiss(denial)
+		}
+		if resolved.port != service.Port {
+			return destination{}, newConnectionRefused("service %q is on port %d, not %d", name, service.Port, request.Port)
 		}
 		if len(resolved.vms) == 0 {
 			return destination{}, newConnectionRefused("service %q has no backend that this token may reach", name)
@@ -106,9 +114,15 @@ func resolveDestination(state *directory.State, caller directory.Caller, request
 		if err := directory.ValidatePort(request.Port); err != nil {
 			return destination{}, newConnectionRefused("%s", directory.GetErrorMessage(err))
 		}
+		if err := caller.Authorize(vm.Name, request.Port); err != nil {
+			return destination{}, newMiss(err)
+		}
 		resolved.vms = append(resolved.vms, vm)
 	}
 	tenant = resolved.vms[0].Tenant
+	if err := state.CheckActive(tenant); err != nil {
+		return destination{}, newMiss(err)
+	}
 	if resolved.tenantID = state.GetTenantID(tenant); !directory.MatchesFilter(request.TenantId, resolved.tenantID) {
 		return destination{}, newMiss(directory.NewError(connect.CodeNotFound,
 			"tenant %q has the ID %s, expected %.80q: it may have been deleted and created again", tenant, resolved.tenantID, request.TenantId))

@@ -36,7 +36,7 @@ func (state *State) Authenticate(authorization string, now time.Time) (Caller, e
 func (state *State) findSecret(secret string) (*ovgatev1.StoredToken, error) {
 	hash := sha256.Sum256([]byte(secret))
 	stored := state.Tokens[hex.EncodeToString(hash[:tokenNameSize])]
-	if subtle.ConstantTimeCompare(stored.GetSecretSha256(), hash[:]) != 1 {
+	if subtle.ConstantTimeCompare(GetSecretHash(stored), hash[:]) != 1 {
 		return nil, NewError(connect.CodeUnauthenticated, "the token is unknown or revoked")
 	}
 	return stored, nil
@@ -60,9 +60,4 @@ func (caller Caller) SelectTenant(requested string) (string, error) {
 		return "", newNotFoundError("tenant", requested)
 	}
 	return caller.Tenant, nil
-}
-
-// AllowsVM reports whether the token's list of VMs, if it has one, includes name.
-func (caller Caller) AllowsVM(name string) bool {
-	return len(caller.Vms) == 0 || slices.Contains(caller.Vms, name)
 }

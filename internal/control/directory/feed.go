@@ -18,6 +18,8 @@ func (change Change) DescribeForFeed() (feed.Change, bool) {
 	}
 	deletion := feed.Change{Key: change.Key, Deleted: true}
 	switch body := change.Previous.Record.GetBody().(type) {
+	case *ovgatev1.Record_Tenant:
+		deletion.Record = &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Tenant{Tenant: &ovgatev1.TenantRecord{Name: body.Tenant.Name, Deleted: true}}}
 	case *ovgatev1.Record_Overlay:
 		deletion.Record = feed.NewOverlayDeletion(body.Overlay.Vni)
 	case *ovgatev1.Record_ReleasedPort:
@@ -32,6 +34,11 @@ func (change Change) DescribeForFeed() (feed.Change, bool) {
 
 func newFeedRecord(entry Entry) *ovgatev1.FeedRecord {
 	switch body := entry.Record.Body.(type) {
+	case *ovgatev1.Record_Tenant:
+		tenant := &ovgatev1.TenantRecord{
+			Name: body.Tenant.Name, Id: getTenantID(body.Tenant), MaxSessions: body.Tenant.MaxSessions, MaxMbit: body.Tenant.MaxMbit, Suspended: body.Tenant.Suspended,
+		}
+		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Tenant{Tenant: tenant}}
 	case *ovgatev1.Record_Overlay:
 		overlay := &ovgatev1.OverlayRecord{Vni: body.Overlay.Vni, Tenant: body.Overlay.Tenant, Cidr: body.Overlay.Cidr, Revision: entry.Revision, AdmissionHint: entry.Record.AdmissionHint}
 		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Overlay{Overlay: overlay}}

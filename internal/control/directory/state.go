@@ -164,7 +164,7 @@ func (state *State) updateIndexes(entry Entry, add bool) {
 		state.overlaysByName.updateName(overlay.Tenant, overlay.Name, overlay, add)
 	case *ovgatev1.Record_Token:
 		updateIndex(state.Tokens, body.Token.Token.GetName(), body.Token, add)
-		updateIndex(state.tokensByHint, admission.TokenHint(body.Token.SecretSha256), body.Token, add)
+		updateIndex(state.tokensByHint, admission.TokenHint(GetSecretHash(body.Token)), body.Token, add)
 	case *ovgatev1.Record_TokenRevocation:
 		updateIndex(state.tokenRevocations, body.TokenRevocation.Name, body.TokenRevocation, add)
 		updateCount(state.revocationCounts, body.TokenRevocation.Tenant, add)

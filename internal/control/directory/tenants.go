@@ -3,6 +3,7 @@ package directory
 import (
 	"crypto/rand"
 	"encoding/hex"
+	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -32,11 +33,13 @@ func (transaction *Transaction) CreateTenant(name string) error {
 
 // GetTenantID returns the ID of the named tenant, or "" if there is none. A tenant that was stored
 // without an ID has one that follows from its name, and so differs from that of any successor.
-func (state *State) GetTenantID(name string) string {
-	if tenant := state.Tenants[name]; tenant == nil || tenant.Id != "" {
+func (state *State) GetTenantID(name string) string { return getTenantID(state.Tenants[name]) }
+
+func getTenantID(tenant *ovgatev1.Tenant) string {
+	if tenant == nil || tenant.Id != "" {
 		return tenant.GetId()
 	}
-	digest := computeDigest(tenantKey, name)
+	digest := computeDigest(tenantKey, tenant.Name)
 	return hex.EncodeToString(digest[:tenantIDSize])
 }
 
@@ -77,6 +80,30 @@ func (state *State) CheckTenant(name string) error {
 		return newNotFoundError("tenant", name)
 	}
 	return nil
+}
+
+// CheckActive fails if the named tenant is suspended.
+func (state *State) CheckActive(name string) error {
+	if state.Tenants[name].GetSuspended() {
+		return NewError(connect.CodePermissionDenied, "tenant %q is suspended", name)
+	}
+	return nil
+}
+
+// ListOutdatedNodes returns the sorted names of the control nodes and live gateways that ignore the tenants' limits.
+func (state *State) ListOutdatedNodes() (names []string) {
+	for name, control := range state.Controls {
+		if !control.Registration.GetEnforcesPolicy() {
+			names = append(names, name)
+		}
+	}
+	for _, gateway := range state.Gateways {
+		if gateway.Verdict == nil && !gateway.Registration.GetEnforcesPolicy() {
+			names = append(names, gateway.Registration.GetName())
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // DeleteTenant removes a tenant without overlays, and revokes its tokens. It makes at most maxWriteCount

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -36,7 +37,18 @@ func NewToken(template *ovgatev1.Token, authorityPin string) (secret string, sto
 	hash := sha256.Sum256([]byte(secret))
 	token := proto.CloneOf(template)
 	token.Name = hex.EncodeToString(hash[:tokenNameSize])
+	if len(token.Allow) > 0 {
+		return secret, &ovgatev1.StoredToken{Token: token, RestrictedSecretSha256: hash[:]}
+	}
 	return secret, &ovgatev1.StoredToken{Token: token, SecretSha256: hash[:]}
+}
+
+// GetSecretHash returns the SHA-256 hash of the token's secret, or nil for no token.
+func GetSecretHash(stored *ovgatev1.StoredToken) []byte {
+	if hash := stored.GetRestrictedSecretSha256(); len(hash) > 0 {
+		return hash
+	}
+	return stored.GetSecretSha256()
 }
 
 // CreateToken adds the result of NewToken, and gives its names of registered VMs their spelling.
@@ -47,15 +59,13 @@ func (transaction *Transaction) CreateToken(stored *ovgatev1.StoredToken) error 
 		return NewError(connect.CodeInvalidArgument, "role is %.80q, expected member, admin or operator", token.GetRole())
 	case len(token.User) > maxTextLength:
 		return NewError(connect.CodeInvalidArgument, "user has %d bytes, expected at most %d", len(token.User), maxTextLength)
-	case len(token.Vms) > 0 && token.Role != RoleMember:
-		return NewError(connect.CodeInvalidArgument, "role is %s, but only a member's token can be limited to VMs", token.Role)
-	case len(token.Vms) > maxListLength:
-		return NewError(connect.CodeInvalidArgument, "vms has %d names, expected at most %d", len(token.Vms), maxListLength)
+	case len(token.AncestorUsers) > maxAncestorCount:
+		return NewError(connect.CodeInvalidArgument, "the token would descend from %d users, expected at most %d", len(token.AncestorUsers), maxAncestorCount)
+	}
+	if err := cmp.Or(validateRestrictions(token), transaction.checkRuleSupport(token)); err != nil {
+		return err
 	}
 	for index, name := range token.Vms {
-		if err := ValidateName("VM", name); err != nil {
-			return err
-		}
 		if spellings := transaction.vmsByName.listSpellings(token.Tenant, name); len(spellings) == 1 {
 			token.Vms[index] = spellings[0].Name
 		}
@@ -69,6 +79,16 @@ func (transaction *Transaction) CreateToken(stored *ovgatev1.StoredToken) error 
 		return err
 	}
 	return transaction.setTenantRecord(tokenKey+token.Name, &ovgatev1.Record{Body: &ovgatev1.Record_Token{Token: stored}})
+}
+
+// checkRuleSupport fails for a token with rules while a broker would refuse it.
+func (state *State) checkRuleSupport(token *ovgatev1.Token) error {
+	for name, control := range state.Controls {
+		if len(token.Allow) > 0 && !control.Registration.GetEnforcesPolicy() {
+			return NewError(connect.CodeFailedPrecondition, "control node %q has version %.80q, which refuses tokens with rules: upgrade or remove it first", name, control.Registration.GetVersion())
+		}
+	}
+	return nil
 }
 
 // Bootstrap adds the first operator token, once in the life of the store, so that its revocation lasts.

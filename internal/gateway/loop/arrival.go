@@ -154,6 +154,7 @@ func (s *relay) discardStoredSession() {
 func (s *relay) continueStoredSession() {
 	loop, h, holder := s.loop, s.holding, s.transit.peer
 	s.transit, h.adoptedAt, h.retryDelay = nil, loop.now, 0
+	s.startMetering(false)
 	if leg := s.guest; leg != nil {
 		h.leg, leg.holding = leg, h
 		loop.addLeg(leg, &h.target, h.tenant)

@@ -118,7 +118,11 @@ func (s *relay) flushBacklog(size int) {
 }
 
 func (s *relay) AdmitOutput(size int) int {
-	size = s.limitOutput(size)
+	if paced := s.getPacing(); paced != nil {
+		size = paced.limitOutput(size)
+	} else {
+		size = s.limitOutput(size)
+	}
 	s.loop.counters.bytesToClients += size
 	return size
 }

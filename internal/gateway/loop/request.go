@@ -10,6 +10,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/gateway/clientleg"
 	"github.com/ovgate/ovgate/internal/gateway/session"
+	"github.com/ovgate/ovgate/internal/gateway/tenancy"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -29,6 +30,8 @@ type Request struct {
 	Client                netip.AddrPort
 	// Token names the token of the session's ticket. It is empty for a published service.
 	Token string
+	// Account paces and meters the session. It is nil for a health check.
+	Account *tenancy.Account
 	// Targets is not empty. The session tries them in order.
 	Targets []Target
 	// Plain is set unless the client leg is TLS.

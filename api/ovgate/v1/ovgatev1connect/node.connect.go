@@ -61,6 +61,10 @@ const (
 	// NodeServiceReportRevocationsProcedure is the fully-qualified name of the NodeService's
 	// ReportRevocations RPC.
 	NodeServiceReportRevocationsProcedure = "/ovgate.v1.NodeService/ReportRevocations"
+	// NodeServiceShareLimitsProcedure is the fully-qualified name of the NodeService's ShareLimits RPC.
+	NodeServiceShareLimitsProcedure = "/ovgate.v1.NodeService/ShareLimits"
+	// NodeServiceReportUsageProcedure is the fully-qualified name of the NodeService's ReportUsage RPC.
+	NodeServiceReportUsageProcedure = "/ovgate.v1.NodeService/ReportUsage"
 	// GatewayServiceListSessionsProcedure is the fully-qualified name of the GatewayService's
 	// ListSessions RPC.
 	GatewayServiceListSessionsProcedure = "/ovgate.v1.GatewayService/ListSessions"
@@ -81,6 +85,9 @@ const (
 	// GatewayServiceTransferSessionsProcedure is the fully-qualified name of the GatewayService's
 	// TransferSessions RPC.
 	GatewayServiceTransferSessionsProcedure = "/ovgate.v1.GatewayService/TransferSessions"
+	// GatewayServiceCollectUsageProcedure is the fully-qualified name of the GatewayService's
+	// CollectUsage RPC.
+	GatewayServiceCollectUsageProcedure = "/ovgate.v1.GatewayService/CollectUsage"
 )
 
 // NodeServiceClient is a client for the ovgate.v1.NodeService service.
@@ -103,6 +110,10 @@ type NodeServiceClient interface {
 	ReportVerdict(context.Context, *v1.ReportVerdictRequest) (*v1.ReportVerdictResponse, error)
 	// ReportRevocations repeats the removals that the store has lost in a rollback.
 	ReportRevocations(context.Context, *v1.ReportRevocationsRequest) (*v1.ReportRevocationsResponse, error)
+	// ShareLimits divides the tenants' limits among the gateways. It fails with the code aborted if the request must be complete.
+	ShareLimits(context.Context, *v1.ShareLimitsRequest) (*v1.ShareLimitsResponse, error)
+	// ReportUsage stores the last batches of an incarnation that has ended. It is idempotent.
+	ReportUsage(context.Context, *v1.ReportUsageRequest) (*v1.ReportUsageResponse, error)
 }
 
 // NewNodeServiceClient constructs a client for the ovgate.v1.NodeService service. By default, it
@@ -170,6 +181,18 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("ReportRevocations")),
 			connect.WithClientOptions(opts...),
 		),
+		shareLimits: connect.NewClient[v1.ShareLimitsRequest, v1.ShareLimitsResponse](
+			httpClient,
+			baseURL+NodeServiceShareLimitsProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ShareLimits")),
+			connect.WithClientOptions(opts...),
+		),
+		reportUsage: connect.NewClient[v1.ReportUsageRequest, v1.ReportUsageResponse](
+			httpClient,
+			baseURL+NodeServiceReportUsageProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ReportUsage")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -184,6 +207,8 @@ type nodeServiceClient struct {
 	lookupLocations   *connect.Client[v1.LookupLocationsRequest, v1.LookupLocationsResponse]
 	reportVerdict     *connect.Client[v1.ReportVerdictRequest, v1.ReportVerdictResponse]
 	reportRevocations *connect.Client[v1.ReportRevocationsRequest, v1.ReportRevocationsResponse]
+	shareLimits       *connect.Client[v1.ShareLimitsRequest, v1.ShareLimitsResponse]
+	reportUsage       *connect.Client[v1.ReportUsageRequest, v1.ReportUsageResponse]
 }
 
 // RegisterGateway calls ovgate.v1.NodeService.RegisterGateway.
@@ -267,6 +292,24 @@ func (c *nodeServiceClient) ReportRevocations(ctx context.Context, req *v1.Repor
 	return nil, err
 }
 
+// ShareLimits calls ovgate.v1.NodeService.ShareLimits.
+func (c *nodeServiceClient) ShareLimits(ctx context.Context, req *v1.ShareLimitsRequest) (*v1.ShareLimitsResponse, error) {
+	response, err := c.shareLimits.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReportUsage calls ovgate.v1.NodeService.ReportUsage.
+func (c *nodeServiceClient) ReportUsage(ctx context.Context, req *v1.ReportUsageRequest) (*v1.ReportUsageResponse, error) {
+	response, err := c.reportUsage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // NodeServiceHandler is an implementation of the ovgate.v1.NodeService service.
 type NodeServiceHandler interface {
 	// RegisterGateway leases an ingress address to a new incarnation. It is idempotent.
@@ -287,6 +330,10 @@ type NodeServiceHandler interface {
 	ReportVerdict(context.Context, *v1.ReportVerdictRequest) (*v1.ReportVerdictResponse, error)
 	// ReportRevocations repeats the removals that the store has lost in a rollback.
 	ReportRevocations(context.Context, *v1.ReportRevocationsRequest) (*v1.ReportRevocationsResponse, error)
+	// ShareLimits divides the tenants' limits among the gateways. It fails with the code aborted if the request must be complete.
+	ShareLimits(context.Context, *v1.ShareLimitsRequest) (*v1.ShareLimitsResponse, error)
+	// ReportUsage stores the last batches of an incarnation that has ended. It is idempotent.
+	ReportUsage(context.Context, *v1.ReportUsageRequest) (*v1.ReportUsageResponse, error)
 }
 
 // NewNodeServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -350,6 +397,18 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("ReportRevocations")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceShareLimitsHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceShareLimitsProcedure,
+		svc.ShareLimits,
+		connect.WithSchema(nodeServiceMethods.ByName("ShareLimits")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceReportUsageHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceReportUsageProcedure,
+		svc.ReportUsage,
+		connect.WithSchema(nodeServiceMethods.ByName("ReportUsage")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/ovgate.v1.NodeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case NodeServiceRegisterGatewayProcedure:
@@ -370,6 +429,10 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceReportVerdictHandler.ServeHTTP(w, r)
 		case NodeServiceReportRevocationsProcedure:
 			nodeServiceReportRevocationsHandler.ServeHTTP(w, r)
+		case NodeServiceShareLimitsProcedure:
+			nodeServiceShareLimitsHandler.ServeHTTP(w, r)
+		case NodeServiceReportUsageProcedure:
+			nodeServiceReportUsageHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -415,6 +478,14 @@ func (UnimplementedNodeServiceHandler) ReportRevocations(context.Context, *v1.Re
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.NodeService.ReportRevocations is not implemented"))
 }
 
+func (UnimplementedNodeServiceHandler) ShareLimits(context.Context, *v1.ShareLimitsRequest) (*v1.ShareLimitsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.NodeService.ShareLimits is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ReportUsage(context.Context, *v1.ReportUsageRequest) (*v1.ReportUsageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.NodeService.ReportUsage is not implemented"))
+}
+
 // GatewayServiceClient is a client for the ovgate.v1.GatewayService service.
 type GatewayServiceClient interface {
 	ListSessions(context.Context, *v1.ListSessionsRequest) (*v1.ListSessionsResponse, error)
@@ -429,6 +500,8 @@ type GatewayServiceClient interface {
 	GetLoad(context.Context, *v1.GetLoadRequest) (*v1.GetLoadResponse, error)
 	// TransferSessions replaces the gateway's quotas. They end when they are used up, or no transfer succeeds.
 	TransferSessions(context.Context, *v1.TransferSessionsRequest) (*v1.TransferSessionsResponse, error)
+	// CollectUsage returns the usage that the store lacks.
+	CollectUsage(context.Context, *v1.CollectUsageRequest) (*v1.CollectUsageResponse, error)
 }
 
 // NewGatewayServiceClient constructs a client for the ovgate.v1.GatewayService service. By default,
@@ -484,6 +557,12 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(gatewayServiceMethods.ByName("TransferSessions")),
 			connect.WithClientOptions(opts...),
 		),
+		collectUsage: connect.NewClient[v1.CollectUsageRequest, v1.CollectUsageResponse](
+			httpClient,
+			baseURL+GatewayServiceCollectUsageProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("CollectUsage")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -496,6 +575,7 @@ type gatewayServiceClient struct {
 	listVMMigrations *connect.Client[v1.ListVMMigrationsRequest, v1.ListVMMigrationsResponse]
 	getLoad          *connect.Client[v1.GetLoadRequest, v1.GetLoadResponse]
 	transferSessions *connect.Client[v1.TransferSessionsRequest, v1.TransferSessionsResponse]
+	collectUsage     *connect.Client[v1.CollectUsageRequest, v1.CollectUsageResponse]
 }
 
 // ListSessions calls ovgate.v1.GatewayService.ListSessions.
@@ -561,6 +641,15 @@ func (c *gatewayServiceClient) TransferSessions(ctx context.Context, req *v1.Tra
 	return nil, err
 }
 
+// CollectUsage calls ovgate.v1.GatewayService.CollectUsage.
+func (c *gatewayServiceClient) CollectUsage(ctx context.Context, req *v1.CollectUsageRequest) (*v1.CollectUsageResponse, error) {
+	response, err := c.collectUsage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GatewayServiceHandler is an implementation of the ovgate.v1.GatewayService service.
 type GatewayServiceHandler interface {
 	ListSessions(context.Context, *v1.ListSessionsRequest) (*v1.ListSessionsResponse, error)
@@ -575,6 +664,8 @@ type GatewayServiceHandler interface {
 	GetLoad(context.Context, *v1.GetLoadRequest) (*v1.GetLoadResponse, error)
 	// TransferSessions replaces the gateway's quotas. They end when they are used up, or no transfer succeeds.
 	TransferSessions(context.Context, *v1.TransferSessionsRequest) (*v1.TransferSessionsResponse, error)
+	// CollectUsage returns the usage that the store lacks.
+	CollectUsage(context.Context, *v1.CollectUsageRequest) (*v1.CollectUsageResponse, error)
 }
 
 // NewGatewayServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -626,6 +717,12 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithSchema(gatewayServiceMethods.ByName("TransferSessions")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceCollectUsageHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceCollectUsageProcedure,
+		svc.CollectUsage,
+		connect.WithSchema(gatewayServiceMethods.ByName("CollectUsage")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/ovgate.v1.GatewayService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case GatewayServiceListSessionsProcedure:
@@ -642,6 +739,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceGetLoadHandler.ServeHTTP(w, r)
 		case GatewayServiceTransferSessionsProcedure:
 			gatewayServiceTransferSessionsHandler.ServeHTTP(w, r)
+		case GatewayServiceCollectUsageProcedure:
+			gatewayServiceCollectUsageHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -677,4 +776,8 @@ func (UnimplementedGatewayServiceHandler) GetLoad(context.Context, *v1.GetLoadRe
 
 func (UnimplementedGatewayServiceHandler) TransferSessions(context.Context, *v1.TransferSessionsRequest) (*v1.TransferSessionsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.GatewayService.TransferSessions is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) CollectUsage(context.Context, *v1.CollectUsageRequest) (*v1.CollectUsageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.GatewayService.CollectUsage is not implemented"))
 }

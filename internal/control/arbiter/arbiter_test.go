@@ -1,0 +1,69 @@
+package arbiter
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+func TestGrantsStayWithinTheLimit(t *testing.T) {
+	dead, now := map[model.IncarnationID]bool{}, time.Now()
+	arbiter := New(func(id model.IncarnationID) bool { return dead[id] }, func() ([]model.IncarnationID, bool) { return []model.IncarnationID{1, 2}, true })
+	request := func(incarnation, sequence uint64, isComplete bool, sessionCount, requestedCount uint32) (*ovgatev1.ShareLimitsResponse, error) {
+		load := &ovgatev1.TenantLoad{Tenant: "a", MaxSessions: 5, SessionCount: sessionCount, RequestedCount: requestedCount}
+		return arbiter.ShareLimits(&ovgatev1.ShareLimitsRequest{Incarnation: incarnation, Sequence: sequence, IsComplete: isComplete, Loads: []*ovgatev1.TenantLoad{load}}, now)
+	}
+	expectGrant := func(step string, expected uint32) func(*ovgatev1.ShareLimitsResponse, error) {
+		return func(response *ovgatev1.ShareLimitsResponse, err error) {
+			t.Helper()
+			if err != nil || !response.IsReady || response.Shares[0].GrantedCount != expected {
+				t.Fatalf("%s: %v with the error %v, expected a ready grant of %d", step, response, err, expected)
+			}
+		}
+	}
+	if _, err := request(1, 9, false, 0, 1); !errors.Is(err, ErrIncomplete) {
+		t.Fatalf("changes after a restart: %v, expected %v", err, ErrIncomplete)
+	}
+	if response, err := request(1, 10, true, 1, 0); err != nil || response.IsReady {
+		t.Fatalf("before the second gateway's loads: %v with the error %v, expected no readiness", response, err)
+	}
+	expectGrant("the second gateway", 3)(request(2, 1, true, 0, 3))
+	expectGrant("the rest", 1)(request(1, 11, false, 1, 3))
+	if _, err := request(1, 9, true, 0, 0); !errors.Is(err, ErrIncomplete) {
+		t.Fatalf("a delayed request: %v, expected %v", err, ErrIncomplete)
+	}
+	expectGrant("above a lowered limit", 0)(request(2, 2, false, 9, 1))
+	dead[2] = true
+	expectGrant("after a verdict", 3)(request(1, 12, false, 2, 9))
+	clear(dead)
+	now = now.Add(silenceTimeout)
+	expectGrant("during a silence", 0)(request(1, 13, false, 0, 9))
+	now = now.Add(time.Second)
+	expectGrant("after it", 5)(request(1, 14, false, 0, 9))
+}
+
+func TestFairSharesAddUpAndCoverSmallDemands(t *testing.T) {
+	const seed = 37
+	random := rand.New(rand.NewPCG(seed, 0))
+	for range 1000 {
+		demands, sum := make([]float64, 1+random.IntN(8)), 0.0
+		for index := range demands {
+			demands[index] = min(1, 2*math.Pow(random.Float64(), 4))
+		}
+		for _, demand := range demands {
+			share := computeFairShare(demand, slices.Clone(demands))
+			if sum += share; share < min(demand, 1/float64(len(demands)))-1e-9 {
+				t.Fatalf("seed %d: demand %v of %v gets %v", seed, demand, demands, share)
+			}
+		}
+		if math.Abs(sum-1) > 1e-9 {
+			t.Fatalf("seed %d: the shares of %v add up to %v, expected 1", seed, demands, sum)
+		}
+	}
+}
