@@ -89,7 +89,7 @@ func formatValue(field protoreflect.FieldDescriptor, value protoreflect.Value) s
 			return timestamp.AsTime().Format(time.RFC3339)
 		}
 		if publication, _ := value.Message().Interface().(*ovgatev1.Publication); publication != nil {
-			return fmt.Sprintf("%s:%d", publication.DnsName, publication.PublicPort)
+			return formatPublication(publication)
 		}
 		return ""
 	}

@@ -39,6 +39,7 @@ func (inc *incarnation) newFeedHandler() feed.Handler {
 		Existence:              inc.locations.undoDeletion,
 		Overlay:                inc.gate.applyOverlay,
 		OverlayRevisionChanged: inc.reporter.Trigger,
+		NameSequenceChanged:    inc.reporter.Trigger,
 		Publication:            inc.applyPublication,
 		Drain: func(drain *ovgatev1.Drain) {
 			if drain.Gateway == inc.registration.Name {
@@ -79,6 +80,8 @@ func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
 		FeedLagMs:           uint64(inc.subscription.Lag().Milliseconds()),
 		OverlayRevision:     inc.subscription.OverlayRevision(),
 		PublicPorts:         inc.getPublicPorts(),
+		NameSequence:        inc.subscription.GetNameSequence(),
+		WildcardDomains:     inc.listWildcardDomains(),
 		TicketIssuers:       inc.mesh.ListTicketIssuers(),
 		StalledSessionCount: inc.abnormalCount.Load(),
 		MayHaveVerdict:      inc.mesh.MayBeSuspected(),

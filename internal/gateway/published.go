@@ -4,13 +4,18 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/gateway/public"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/net/admission"
 	"github.com/ovgate/ovgate/internal/protocol/wire"
 )
+
+// publicHandshakeWait limits the wait for a handshake slot. It is long, because a browser does not try another gateway after a reset.
+const publicHandshakeWait = 2 * time.Second
 
 var errNoCoveredBackend = errors.New("the gateway covers no backend of the service")
 
@@ -19,11 +24,40 @@ func (inc *incarnation) createPublicServer() (err error) {
 		inc.public, err = public.NewServer(public.Config{
 			Settings: inc.config.Public, Gateway: inc, Mesh: inc.mesh, Registration: inc.registration,
 			ClientTimeout: inc.config.getClientTimeout(), IdleClientTimeout: cmp.Or(inc.config.ClientTimeout, model.IdleClientTimeout),
-			GetTime: inc.getTime, OnPortsChanged: inc.reporter.Trigger,
 			IsSuspended: inc.isStandby.Load(),
+			GetTime: inc.getTime, OnPortsChanged: inc.reporter.Trigger, Handshakes: inc.newPublicHandshakeConfig(),
 		})
 	}
 	return err
+}
+
+// newPublicHandshakeConfig gives the shared port half of the processors, connections and descriptors that the
+// client listener may use for handshakes, so that a flood on it leaves ovgate's clients theirs.
+func (inc *incarnation) newPublicHandshakeConfig() admission.Config {
+	descriptorBudget := inc.descriptorLimit - min(inc.descriptorLimit/4, reservedDescriptors)
+	return admission.Config{
+		MaxActive:           max(1, inc.processorCount/4),
+		MaxConnections:      admission.ComputeConnectionLimit(inc.processorCount, int64(inc.config.MemoryMiB)<<20/8) / 2,
+		GetDescriptorBudget: func() int { return (descriptorBudget - inc.gate.getStatus().sessionCount) / 2 },
+		MaxWait:             publicHandshakeWait,
+		IsFull:              func() bool { return inc.gate.getStatus().sessionCount >= inc.gate.capacity },
+		GetRateLimit:        inc.GetAdmissionRate,
+		OnRefusal:           func(reason admission.Reason) { inc.CountRefusal(string(reason)) },
+	}
+}
+
+func (inc *incarnation) countPublicHandshakes() int {
+	if inc.public == nil {
+		return 0
+	}
+	return inc.public.CountHandshakes()
+}
+
+func (inc *incarnation) listWildcardDomains() []string {
+	if inc.public == nil {
+		return nil
+	}
+	return inc.public.ListWildcardDomains()
 }
 
 func (inc *incarnation) applyPublication(record *ovgatev1.PublicationRecord) {

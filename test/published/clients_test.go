@@ -36,6 +36,10 @@ func TestMain(m *testing.M) {
 		fmt.Fprintln(os.Stderr, http.ListenAndServe(":80", nil))
 		os.Exit(1)
 	}
+	if len(os.Args) == 4 && os.Args[1] == siteServerArgument {
+		fmt.Fprintln(os.Stderr, serveSite(os.Args[2], os.Args[3]))
+		os.Exit(1)
+	}
 	os.Exit(m.Run())
 }
 

@@ -4,6 +4,7 @@ package published
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -69,7 +70,7 @@ func resolveEndpoints(nameServer string, service publication) (endpoints []netip
 		return nil, errors.New(dns.RcodeToString[response.Rcode])
 	}
 	for _, record := range response.Answer {
-		endpoints = append(endpoints, netip.AddrPortFrom(netip.MustParseAddr(record.(*dns.A).A.String()), service.Port))
+		endpoints = append(endpoints, netip.AddrPortFrom(netip.MustParseAddr(record.(*dns.A).A.String()), cmp.Or(service.Port, 443)))
 	}
 	return endpoints, nil
 }

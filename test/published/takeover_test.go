@@ -50,7 +50,7 @@ func runScript(t *testing.T, c *harness.Cluster, namespacePID, script string) st
 }
 
 // startGatewayMachine replaces a simulated gateway. The machine routes to the cluster's loopback addresses over the bridge.
-func startGatewayMachine(t *testing.T, c *harness.Cluster, index int) gatewayMachine {
+func startGatewayMachine(t *testing.T, c *harness.Cluster, index int, flags ...string) gatewayMachine {
 	t.Helper()
 	name, address := fmt.Sprint("gateway-", index), fmt.Sprint("10.88.0.", 10+index)
 	if err := syscall.Kill(c.GetNode(name).PID, syscall.SIGTERM); err != nil {
@@ -60,7 +60,7 @@ func startGatewayMachine(t *testing.T, c *harness.Cluster, index int) gatewayMac
 	m.namespacePID = harness.StartProcess(t, c.NewCommand("unshare", "-n", "sh", "-c", "echo $$; exec sleep 1h"))
 	runScript(t, c, strconv.Itoa(os.Getpid()), fmt.Sprintf("ip link add %s master bridge0 up type veth peer name eth0 netns %s", m.link, m.namespacePID))
 	runScript(t, c, m.namespacePID, "ip link set lo up; ip address flush dev lo; sysctl -q net.ipv4.conf.all.route_localnet=1; ip link set eth0 up; ip address add "+address+"/24 dev eth0; ip route add default via 10.88.0.1")
-	m.startProcess(t, c, name, address)
+	m.startProcess(t, c, name, address, flags...)
 	return m
 }
 

@@ -616,6 +616,8 @@ type Registration struct {
 	PublicAddress string `protobuf:"bytes,10,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
 	// Gateways with a public address: the most services that the process can serve. Zero from an older version.
 	PublicListenerLimit uint32 `protobuf:"varint,60,opt,name=public_listener_limit,json=publicListenerLimit,proto3" json:"public_listener_limit,omitempty"`
+	// Gateways and control nodes: the node knows publications with a TLS mode.
+	KnowsServerNames bool `protobuf:"varint,330,opt,name=knows_server_names,json=knowsServerNames,proto3" json:"knows_server_names,omitempty"`
 	// Control nodes: the number of members of the embedded store, which may not all have registered.
 	MemberCount uint32 `protobuf:"varint,11,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// Hosts: the agent answers the probes from a gateway's data ports with receipts. Only nodes of 19bcf43 read it.
@@ -752,6 +754,13 @@ func (x *Registration) GetPublicListenerLimit() uint32 {
 		return x.PublicListenerLimit
 	}
 	return 0
+}
+
+func (x *Registration) GetKnowsServerNames() bool {
+	if x != nil {
+		return x.KnowsServerNames
+	}
+	return false
 }
 
 func (x *Registration) GetMemberCount() uint32 {
@@ -1127,7 +1136,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xe3\x06\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\x92\a\n" +
 	"\fRegistration\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1143,7 +1152,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x04zone\x18\xb4\x01 \x01(\tR\x04zone\x12%\n" +
 	"\x0epublic_address\x18\n" +
 	" \x01(\tR\rpublicAddress\x122\n" +
-	"\x15public_listener_limit\x18< \x01(\rR\x13publicListenerLimit\x12!\n" +
+	"\x15public_listener_limit\x18< \x01(\rR\x13publicListenerLimit\x12-\n" +
+	"\x12knows_server_names\x18\xca\x02 \x01(\bR\x10knowsServerNames\x12!\n" +
 	"\fmember_count\x18\v \x01(\rR\vmemberCount\x12%\n" +
 	"\x0esends_receipts\x18\x14 \x01(\bR\rsendsReceipts\x12'\n" +
 	"\x0fsupports_grants\x18\x15 \x01(\bR\x0esupportsGrants\x126\n" +

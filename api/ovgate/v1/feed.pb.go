@@ -578,6 +578,7 @@ type FeedRecord struct {
 	//	*FeedRecord_ReleasedPort
 	//	*FeedRecord_QuarantineEnd
 	//	*FeedRecord_ExpiredPortUseUnixMs
+	//	*FeedRecord_NamedPublication
 	Body          isFeedRecord_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -755,6 +756,15 @@ func (x *FeedRecord) GetExpiredPortUseUnixMs() int64 {
 	return 0
 }
 
+func (x *FeedRecord) GetNamedPublication() *PublicationRecord {
+	if x != nil {
+		if x, ok := x.Body.(*FeedRecord_NamedPublication); ok {
+			return x.NamedPublication
+		}
+	}
+	return nil
+}
+
 type isFeedRecord_Body interface {
 	isFeedRecord_Body()
 }
@@ -825,6 +835,11 @@ type FeedRecord_ExpiredPortUseUnixMs struct {
 	ExpiredPortUseUnixMs int64 `protobuf:"varint,24,opt,name=expired_port_use_unix_ms,json=expiredPortUseUnixMs,proto3,oneof"`
 }
 
+type FeedRecord_NamedPublication struct {
+	// A publication with a TLS mode, which a gateway of 19bcf43 must ignore.
+	NamedPublication *PublicationRecord `protobuf:"bytes,330,opt,name=named_publication,json=namedPublication,proto3,oneof"`
+}
+
 func (*FeedRecord_Node) isFeedRecord_Body() {}
 
 func (*FeedRecord_Verdict) isFeedRecord_Body() {}
@@ -854,6 +869,8 @@ func (*FeedRecord_ReleasedPort) isFeedRecord_Body() {}
 func (*FeedRecord_QuarantineEnd) isFeedRecord_Body() {}
 
 func (*FeedRecord_ExpiredPortUseUnixMs) isFeedRecord_Body() {}
+
+func (*FeedRecord_NamedPublication) isFeedRecord_Body() {}
 
 // AccessRecord states that a token, a VM's name and address, or a service with its backends exists.
 type AccessRecord struct {
@@ -1102,7 +1119,7 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12/\n" +
-	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\x98\x06\n" +
+	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xe6\x06\n" +
 	"\n" +
 	"FeedRecord\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.ovgate.v1.NodeRecordH\x00R\x04node\x12-\n" +
@@ -1121,7 +1138,8 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\x0frevocation_list\x18\x15 \x01(\v2\x11.ovgate.v1.SignedH\x00R\x0erevocationList\x12>\n" +
 	"\rreleased_port\x18\x16 \x01(\v2\x17.ovgate.v1.ReleasedPortH\x00R\freleasedPort\x12'\n" +
 	"\x0equarantine_end\x18\x17 \x01(\rH\x00R\rquarantineEnd\x128\n" +
-	"\x18expired_port_use_unix_ms\x18\x18 \x01(\x03H\x00R\x14expiredPortUseUnixMsB\x06\n" +
+	"\x18expired_port_use_unix_ms\x18\x18 \x01(\x03H\x00R\x14expiredPortUseUnixMs\x12L\n" +
+	"\x11named_publication\x18\xca\x02 \x01(\v2\x1c.ovgate.v1.PublicationRecordH\x00R\x10namedPublicationB\x06\n" +
 	"\x04body\"@\n" +
 	"\fAccessRecord\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x18\n" +
@@ -1196,15 +1214,16 @@ var file_ovgate_v1_feed_proto_depIdxs = []int32{
 	17, // 16: ovgate.v1.FeedRecord.tenant:type_name -> ovgate.v1.TenantRecord
 	12, // 17: ovgate.v1.FeedRecord.revocation_list:type_name -> ovgate.v1.Signed
 	18, // 18: ovgate.v1.FeedRecord.released_port:type_name -> ovgate.v1.ReleasedPort
-	19, // 19: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
-	12, // 20: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
-	0,  // 21: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
-	4,  // 22: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
-	22, // [22:23] is the sub-list for method output_type
-	21, // [21:22] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 19: ovgate.v1.FeedRecord.named_publication:type_name -> ovgate.v1.PublicationRecord
+	19, // 20: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
+	12, // 21: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
+	0,  // 22: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
+	4,  // 23: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
+	23, // [23:24] is the sub-list for method output_type
+	22, // [22:23] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_feed_proto_init() }
@@ -1232,6 +1251,7 @@ func file_ovgate_v1_feed_proto_init() {
 		(*FeedRecord_ReleasedPort)(nil),
 		(*FeedRecord_QuarantineEnd)(nil),
 		(*FeedRecord_ExpiredPortUseUnixMs)(nil),
+		(*FeedRecord_NamedPublication)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -326,6 +326,10 @@ type ReportGatewayRequest struct {
 	StalledSessionCount uint32 `protobuf:"varint,12,opt,name=stalled_session_count,json=stalledSessionCount,proto3" json:"stalled_session_count,omitempty"`
 	// Bit p % 8 of byte p / 8 is set if the gateway listens on public port p.
 	PublicPorts []byte `protobuf:"bytes,13,opt,name=public_ports,json=publicPorts,proto3" json:"public_ports,omitempty"`
+	// The gateway has applied every publication up to this Publication.name_sequence.
+	NameSequence int64 `protobuf:"varint,330,opt,name=name_sequence,json=nameSequence,proto3" json:"name_sequence,omitempty"`
+	// The domains for whose children the gateway has a valid certificate.
+	WildcardDomains []string `protobuf:"bytes,331,rep,name=wildcard_domains,json=wildcardDomains,proto3" json:"wildcard_domains,omitempty"`
 	// The incarnations of control nodes whose tickets may carry a message authentication code.
 	TicketIssuers []uint64 `protobuf:"fixed64,14,rep,packed,name=ticket_issuers,json=ticketIssuers,proto3" json:"ticket_issuers,omitempty"`
 	// Set while the gateway refuses all sessions because input waits too long for its event loops.
@@ -478,6 +482,20 @@ func (x *ReportGatewayRequest) GetStalledSessionCount() uint32 {
 func (x *ReportGatewayRequest) GetPublicPorts() []byte {
 	if x != nil {
 		return x.PublicPorts
+	}
+	return nil
+}
+
+func (x *ReportGatewayRequest) GetNameSequence() int64 {
+	if x != nil {
+		return x.NameSequence
+	}
+	return 0
+}
+
+func (x *ReportGatewayRequest) GetWildcardDomains() []string {
+	if x != nil {
+		return x.WildcardDomains
 	}
 	return nil
 }
@@ -2065,7 +2083,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\x12&\n" +
 	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\x127\n" +
 	"\x18deadline_decided_unix_us\x18\x06 \x01(\x03R\x15deadlineDecidedUnixUs\x12\x1b\n" +
-	"\btransfer\x18\x87\x01 \x01(\bR\btransfer\"\xf7\b\n" +
+	"\btransfer\x18\x87\x01 \x01(\bR\btransfer\"\xc9\t\n" +
 	"\x14ReportGatewayRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x04R\buptimeMs\x12\x14\n" +
@@ -2082,7 +2100,9 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"heardHosts\x12J\n" +
 	"\x12heard_host_changes\x18\xaa\x01 \x01(\v2\x1b.ovgate.v1.HeardHostChangesR\x10heardHostChanges\x122\n" +
 	"\x15stalled_session_count\x18\f \x01(\rR\x13stalledSessionCount\x12!\n" +
-	"\fpublic_ports\x18\r \x01(\fR\vpublicPorts\x12%\n" +
+	"\fpublic_ports\x18\r \x01(\fR\vpublicPorts\x12$\n" +
+	"\rname_sequence\x18\xca\x02 \x01(\x03R\fnameSequence\x12*\n" +
+	"\x10wildcard_domains\x18\xcb\x02 \x03(\tR\x0fwildcardDomains\x12%\n" +
 	"\x0eticket_issuers\x18\x0e \x03(\x06R\rticketIssuers\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x0f \x01(\bR\n" +

@@ -21,10 +21,64 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// TLS is the mode that says where the TLS of a service on the shared port 443 ends.
+type TLS int32
+
+const (
+	// The service has a public port of its own, and the gateway does not look at its bytes.
+	TLS_TLS_UNSPECIFIED TLS = 0
+	// At the gateway, with the operator's wildcard certificate.
+	TLS_TLS_TERMINATE TLS = 1
+	// At the guest.
+	TLS_TLS_PASSTHROUGH TLS = 2
+)
+
+// Enum value maps for TLS.
+var (
+	TLS_name = map[int32]string{
+		0: "TLS_UNSPECIFIED",
+		1: "TLS_TERMINATE",
+		2: "TLS_PASSTHROUGH",
+	}
+	TLS_value = map[string]int32{
+		"TLS_UNSPECIFIED": 0,
+		"TLS_TERMINATE":   1,
+		"TLS_PASSTHROUGH": 2,
+	}
+)
+
+func (x TLS) Enum() *TLS {
+	p := new(TLS)
+	*p = x
+	return p
+}
+
+func (x TLS) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TLS) Descriptor() protoreflect.EnumDescriptor {
+	return file_ovgate_v1_publication_proto_enumTypes[0].Descriptor()
+}
+
+func (TLS) Type() protoreflect.EnumType {
+	return &file_ovgate_v1_publication_proto_enumTypes[0]
+}
+
+func (x TLS) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TLS.Descriptor instead.
+func (TLS) EnumDescriptor() ([]byte, []int) {
+	return file_ovgate_v1_publication_proto_rawDescGZIP(), []int{0}
+}
+
 // Publication makes a service reachable without the ovgate client, on one port of every gateway's public address.
 type Publication struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In a request, zero allocates one, or keeps the present one.
+	// In a request, zero allocates one, or keeps the present one. With a TLS mode it is zero,
+	// and a request may also say 443, which a control node without TLS modes refuses.
 	PublicPort uint32 `protobuf:"varint,1,opt,name=public_port,json=publicPort,proto3" json:"public_port,omitempty"`
 	// IPv4 prefixes. If empty, every source is allowed.
 	AllowedSources []string `protobuf:"bytes,2,rep,name=allowed_sources,json=allowedSources,proto3" json:"allowed_sources,omitempty"`
@@ -36,8 +90,13 @@ type Publication struct {
 	DnsName string `protobuf:"bytes,5,opt,name=dns_name,json=dnsName,proto3" json:"dns_name,omitempty"`
 	// No other service has used public_port after this time, on the control nodes' clock. Ignored in a request.
 	PreviousUseUnixMs int64 `protobuf:"varint,6,opt,name=previous_use_unix_ms,json=previousUseUnixMs,proto3" json:"previous_use_unix_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With a mode, the service is on port 443, where dns_name is its server name. A request without
+	// a mode and a public_port keeps the present mode.
+	Tls TLS `protobuf:"varint,330,opt,name=tls,proto3,enum=ovgate.v1.TLS" json:"tls,omitempty"`
+	// Greater for each publication that gets a TLS mode than for the earlier ones. Ignored in a request.
+	NameSequence  int64 `protobuf:"varint,331,opt,name=name_sequence,json=nameSequence,proto3" json:"name_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Publication) Reset() {
@@ -112,7 +171,21 @@ func (x *Publication) GetPreviousUseUnixMs() int64 {
 	return 0
 }
 
-// PublicationRecord replaces any earlier record with the same public port.
+func (x *Publication) GetTls() TLS {
+	if x != nil {
+		return x.Tls
+	}
+	return TLS_TLS_UNSPECIFIED
+}
+
+func (x *Publication) GetNameSequence() int64 {
+	if x != nil {
+		return x.NameSequence
+	}
+	return 0
+}
+
+// PublicationRecord replaces any earlier record with the same public port or, if that is zero, the same DNS name.
 type PublicationRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Publication   *Publication           `protobuf:"bytes,1,opt,name=publication,proto3" json:"publication,omitempty"`
@@ -443,7 +516,7 @@ var File_ovgate_v1_publication_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_publication_proto_rawDesc = "" +
 	"\n" +
-	"\x1bovgate/v1/publication.proto\x12\tovgate.v1\x1a\x17ovgate/v1/session.proto\"\xf8\x01\n" +
+	"\x1bovgate/v1/publication.proto\x12\tovgate.v1\x1a\x17ovgate/v1/session.proto\"\xc1\x02\n" +
 	"\vPublication\x12\x1f\n" +
 	"\vpublic_port\x18\x01 \x01(\rR\n" +
 	"publicPort\x12'\n" +
@@ -451,7 +524,9 @@ const file_ovgate_v1_publication_proto_rawDesc = "" +
 	"\x0eproxy_protocol\x18\x03 \x01(\bR\rproxyProtocol\x12,\n" +
 	"\x12health_interval_ms\x18\x04 \x01(\rR\x10healthIntervalMs\x12\x19\n" +
 	"\bdns_name\x18\x05 \x01(\tR\adnsName\x12/\n" +
-	"\x14previous_use_unix_ms\x18\x06 \x01(\x03R\x11previousUseUnixMs\"\xeb\x01\n" +
+	"\x14previous_use_unix_ms\x18\x06 \x01(\x03R\x11previousUseUnixMs\x12!\n" +
+	"\x03tls\x18\xca\x02 \x01(\x0e2\x0e.ovgate.v1.TLSR\x03tls\x12$\n" +
+	"\rname_sequence\x18\xcb\x02 \x01(\x03R\fnameSequence\"\xeb\x01\n" +
 	"\x11PublicationRecord\x128\n" +
 	"\vpublication\x18\x01 \x01(\v2\x16.ovgate.v1.PublicationR\vpublication\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12\x16\n" +
@@ -475,7 +550,11 @@ const file_ovgate_v1_publication_proto_rawDesc = "" +
 	"\fHealthResult\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12+\n" +
-	"\x11unhealthy_seconds\x18\x03 \x01(\rR\x10unhealthySecondsB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"\x11unhealthy_seconds\x18\x03 \x01(\rR\x10unhealthySeconds*B\n" +
+	"\x03TLS\x12\x13\n" +
+	"\x0fTLS_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rTLS_TERMINATE\x10\x01\x12\x13\n" +
+	"\x0fTLS_PASSTHROUGH\x10\x02B1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_publication_proto_rawDescOnce sync.Once
@@ -489,25 +568,28 @@ func file_ovgate_v1_publication_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_publication_proto_rawDescData
 }
 
+var file_ovgate_v1_publication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_ovgate_v1_publication_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_ovgate_v1_publication_proto_goTypes = []any{
-	(*Publication)(nil),       // 0: ovgate.v1.Publication
-	(*PublicationRecord)(nil), // 1: ovgate.v1.PublicationRecord
-	(*ConnectionUpdate)(nil),  // 2: ovgate.v1.ConnectionUpdate
-	(*ConnectionAck)(nil),     // 3: ovgate.v1.ConnectionAck
-	(*HealthReport)(nil),      // 4: ovgate.v1.HealthReport
-	(*HealthResult)(nil),      // 5: ovgate.v1.HealthResult
-	(*Target)(nil),            // 6: ovgate.v1.Target
+	(TLS)(0),                  // 0: ovgate.v1.TLS
+	(*Publication)(nil),       // 1: ovgate.v1.Publication
+	(*PublicationRecord)(nil), // 2: ovgate.v1.PublicationRecord
+	(*ConnectionUpdate)(nil),  // 3: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),     // 4: ovgate.v1.ConnectionAck
+	(*HealthReport)(nil),      // 5: ovgate.v1.HealthReport
+	(*HealthResult)(nil),      // 6: ovgate.v1.HealthResult
+	(*Target)(nil),            // 7: ovgate.v1.Target
 }
 var file_ovgate_v1_publication_proto_depIdxs = []int32{
-	0, // 0: ovgate.v1.PublicationRecord.publication:type_name -> ovgate.v1.Publication
-	6, // 1: ovgate.v1.PublicationRecord.backends:type_name -> ovgate.v1.Target
-	5, // 2: ovgate.v1.HealthReport.results:type_name -> ovgate.v1.HealthResult
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0, // 0: ovgate.v1.Publication.tls:type_name -> ovgate.v1.TLS
+	1, // 1: ovgate.v1.PublicationRecord.publication:type_name -> ovgate.v1.Publication
+	7, // 2: ovgate.v1.PublicationRecord.backends:type_name -> ovgate.v1.Target
+	6, // 3: ovgate.v1.HealthReport.results:type_name -> ovgate.v1.HealthResult
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_publication_proto_init() }
@@ -521,13 +603,14 @@ func file_ovgate_v1_publication_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_publication_proto_rawDesc), len(file_ovgate_v1_publication_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_ovgate_v1_publication_proto_goTypes,
 		DependencyIndexes: file_ovgate_v1_publication_proto_depIdxs,
+		EnumInfos:         file_ovgate_v1_publication_proto_enumTypes,
 		MessageInfos:      file_ovgate_v1_publication_proto_msgTypes,
 	}.Build()
 	File_ovgate_v1_publication_proto = out.File

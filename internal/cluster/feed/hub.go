@@ -128,7 +128,7 @@ func (hub *Hub) applyChangesLocked(changes []Change) {
 			continue
 		}
 		hub.gateways.applyChange(change)
-		if change.Record.GetPublication() != nil {
+		if change.Record.GetPublication() != nil || change.Record.GetNamedPublication() != nil {
 			hub.publicationsChangedAt = time.Now()
 		}
 		node := change.Record.GetNode()

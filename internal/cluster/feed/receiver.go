@@ -19,6 +19,7 @@ type streamReceiver struct {
 	gaps               *gapTracker
 	snapshotApplied    bool
 	maxOverlayRevision int64
+	maxNameSequence    int64
 	reportsSinceUnixUs int64
 	// snapshotDigests replaces the Subscription's access records at the end of the snapshot.
 	snapshotDigests *digestSet
@@ -71,6 +72,7 @@ func (receiver *streamReceiver) applyResponse(response *ovgatev1.FeedResponse) e
 	if receiver.snapshotApplied {
 		receiver.applyPosition(response)
 		receiver.ports.publishLostPorts()
+		receiver.publishNameSequence()
 		if response.Heartbeat != nil {
 			receiver.checkRevocations()
 			callHandler(receiver.handler.ControlNames, receiver.controlNames)
@@ -166,6 +168,8 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 			record = NewPublicationDeletion(body.Publication.Publication.GetPublicPort())
 		}
 		callHandler(receiver.handler.Publication, record.GetPublication())
+	case *ovgatev1.FeedRecord_NamedPublication:
+		receiver.applyNamedPublication(body.NamedPublication)
 	case *ovgatev1.FeedRecord_ReleasedPort:
 		if receiver.ports.applyRelease(body.ReleasedPort) {
 			callHandler(receiver.handler.Publication, NewPublicationDeletion(body.ReleasedPort.Port).GetPublication())
@@ -192,6 +196,7 @@ func (receiver *streamReceiver) removeAbsentRecords() {
 			receiver.applyRecord(NewHostRemoval(name))
 		}
 	}
+	receiver.removeAbsentNames()
 	for port := range receiver.ports.unconfirmed {
 		callHandler(receiver.handler.Publication, NewPublicationDeletion(port).GetPublication())
 	}

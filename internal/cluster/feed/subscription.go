@@ -74,6 +74,8 @@ type Handler struct {
 	// DrainAbsence names a gateway node whose state a snapshot lacks, before that snapshot counts as contact.
 	DrainAbsence func(name string)
 	Publication  func(*ovgatev1.PublicationRecord)
+	// NameSequenceChanged follows each change of Subscription.GetNameSequence.
+	NameSequenceChanged func()
 }
 
 // Subscription follows the feed of one control node at a time.
@@ -88,6 +90,7 @@ type Subscription struct {
 	// gapAge is the age of the oldest gap at the last FeedRequest.
 	gapAge          atomic.Int64
 	overlayRevision atomic.Int64
+	nameSequence    atomic.Int64
 	// controlOrigin is origin on the control plane's wall clock, in Unix nanoseconds.
 	controlOrigin atomic.Int64
 
@@ -95,6 +98,8 @@ type Subscription struct {
 	hosts    map[string]uint64 // value: the last stream that had the record
 	overlays map[uint32]uint64
 	drains   map[string]uint64
+	// serverNames has the DNS names of the publications with a TLS mode.
+	serverNames map[string]uint64
 	// position is the last one up to which the handler has every record, or nil.
 	position *ovgatev1.StorePosition
 
@@ -124,7 +129,7 @@ func NewSubscription(client *Client, handler Handler, interceptor Interceptor) *
 	}
 	subscription := &Subscription{
 		client: client, handler: handler, interceptor: interceptor, timing: hostTiming, origin: time.Now(),
-		hosts: map[string]uint64{}, overlays: map[uint32]uint64{}, drains: map[string]uint64{},
+		hosts: map[string]uint64{}, overlays: map[uint32]uint64{}, drains: map[string]uint64{}, serverNames: map[string]uint64{},
 		ports: portTracker{holders: map[uint32]portHolder{}, unconfirmed: map[uint32]*ovgatev1.ReleasedPort{}}, revocationsLost: wait.NewSignal(),
 	}
 	if path := client.config.PortUsePath; path != "" {

@@ -12,6 +12,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/broker"
 	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
@@ -33,22 +34,22 @@ func (server *Server) PublishService(ctx context.Context, request *ovgatev1.Publ
 	return response, server.waitForListener(ctx, response.Service)
 }
 
-// waitForListener returns nil once a ready gateway listens on the public port of service.
+// waitForListener returns nil once a ready gateway serves the publication of service.
 func (server *Server) waitForListener(ctx context.Context, service *ovgatev1.Service) error {
 	ctx, cancel := context.WithTimeout(ctx, listenerTimeout)
 	defer cancel()
-	for port := service.Publication.PublicPort; ; {
+	for publication := service.Publication; ; {
 		var gateways []broker.Gateway
 		var fence error
 		server.Mirror.Read(func(state *directory.State) {
 			gateways, fence = server.listPublicGateways(state), state.CheckFence(connect.CodeUnavailable)
 		})
-		if slices.ContainsFunc(gateways, func(gateway broker.Gateway) bool { return gateway.IsListening(port) }) {
+		if slices.ContainsFunc(gateways, func(gateway broker.Gateway) bool { return gateway.ExplainUnserved(publication) == "" }) {
 			return nil
 		}
 		if fence != nil || !wait.Sleep(ctx, listenerPollInterval) {
 			return directory.NewError(connect.CodeDeadlineExceeded, "service %q is not served: %s; its publication on port %d is stored, and takes effect later unless you unpublish it",
-				service.Name, explainUnservedPort(service.Publication, gateways, fence), port)
+				service.Name, explainUnservedPort(service.Publication, gateways, fence), cmp.Or(publication.PublicPort, model.ServerNamePort))
 		}
 	}
 }
@@ -67,7 +68,7 @@ func (server *Server) listPublicGateways(state *directory.State) []broker.Gatewa
 	return gateways
 }
 
-// explainUnservedPort returns "" if publication is nil, or if gateways is not empty and all of them listen on its port.
+// explainUnservedPort returns "" if publication is nil, or if gateways is not empty and all of them serve it.
 // fence is the result of directory.State.CheckFence.
 func explainUnservedPort(publication *ovgatev1.Publication, gateways []broker.Gateway, fence error) string {
 	if publication == nil {
@@ -80,14 +81,15 @@ func explainUnservedPort(publication *ovgatev1.Publication, gateways []broker.Ga
 		return "no gateway with a public address is ready"
 	}
 	for _, gateway := range gateways {
-		if gateway.IsListening(publication.PublicPort) {
+		reason := gateway.ExplainUnserved(publication)
+		if reason == "" {
 			continue
 		}
 		registration := gateway.Record.Registration
-		if limit := int(registration.PublicListenerLimit); limit != 0 && gateway.CountListeners() >= limit {
+		if limit := int(registration.PublicListenerLimit); limit != 0 && !gateway.IsListening(cmp.Or(publication.PublicPort, model.ServerNamePort)) && gateway.CountListeners() >= limit {
 			return fmt.Sprintf("gateway %s is at its limit of %d services (--public-listeners)", registration.Name, limit)
 		}
-		return fmt.Sprintf("gateway %s does not listen on the public port, and its log has the cause", registration.Name)
+		return fmt.Sprintf("gateway %s %s", registration.Name, reason)
 	}
 	return ""
 }

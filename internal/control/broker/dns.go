@@ -69,9 +69,9 @@ func (server *NameServer) answerQuestion(question dns.Question, response *dns.Ms
 		}
 	}
 	server.Directory.Read(findService)
-	// The answer for ZONE and TENANT.ZONE depends on no record.
-	mayBeService := dns.CountLabel(name) > dns.CountLabel(zone)+1
-	if service == nil && mayBeService {
+	// The answer for ZONE and TENANT.ZONE depends on no record, unless it has the form of a server name.
+	isBelowTenant := dns.CountLabel(name) > dns.CountLabel(zone)+1
+	if service == nil && (isBelowTenant || directory.IsServerLabel(strings.TrimSuffix(name, "."+zone))) {
 		if !server.synchronizeDirectory() {
 			return dns.RcodeServerFailure
 		}
@@ -88,13 +88,13 @@ func (server *NameServer) answerQuestion(question dns.Question, response *dns.Ms
 	case service != nil && question.Qtype == dns.TypeA:
 		return dns.RcodeServerFailure
 	case service != nil && question.Qtype == dns.TypeSRV:
-		response.Answer = []dns.RR{&dns.SRV{Hdr: newRecordHeader(question.Name, dns.TypeSRV), Port: uint16(service.Publication.PublicPort), Target: name}}
+		response.Answer = []dns.RR{&dns.SRV{Hdr: newRecordHeader(question.Name, dns.TypeSRV), Port: uint16(getClientPort(service.Publication)), Target: name}}
 	case name == zone && question.Qtype == dns.TypeSOA:
 		response.Answer = start
 	default:
 		response.Ns = start
 		// NXDOMAIN also denies every name below this one (RFC 8020), and the name of a service or tenant may contain dots.
-		if service == nil && mayBeService && !hasSubdomain {
+		if service == nil && isBelowTenant && !hasSubdomain {
 			return dns.RcodeNameError
 		}
 	}
@@ -116,12 +116,12 @@ func newRecordHeader(name string, recordType uint16) dns.RR_Header {
 	return dns.RR_Header{Name: name, Rrtype: recordType, Class: dns.ClassINET, Ttl: dnsTTLSeconds}
 }
 
-// selectPublicGateways draws from the gateways that listen on the service's port and cover one of its backends.
+// selectPublicGateways draws from the gateways that serve the publication and cover one of its backends.
 func selectPublicGateways(state *directory.State, service *ovgatev1.Service, gateways []Gateway, now time.Time) []*Gateway {
 	var candidates []*Gateway
 	for index := range gateways {
 		gateway := &gateways[index]
-		if gateway.IsListening(service.Publication.PublicPort) && slices.ContainsFunc(service.Backends, func(name string) bool {
+		if gateway.ExplainUnserved(service.Publication) == "" && slices.ContainsFunc(service.Backends, func(name string) bool {
 			vm := state.GetBackend(service, name)
 			return vm != nil && gateway.checkCoverage(state.Overlays[vm.Vni].Revision, vm, now) == ""
 		}) {

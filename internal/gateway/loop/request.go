@@ -55,6 +55,8 @@ type Plain struct {
 	// Preamble reaches the guest before the client's bytes.
 	Preamble []byte
 	Observer Observer
+	// Termination is set if the client's TLS ends at the gateway. The session then carries its plaintext.
+	Termination *clientleg.Termination
 }
 
 // Observer follows a plain session. Its methods run on the loop's goroutine and must not block.
@@ -94,7 +96,11 @@ func (loop *Loop) CheckHealth(request Request) {
 
 func (loop *Loop) newPlainSession(request Request, descriptor int) *relay {
 	s := &relay{loop: loop, request: request}
-	s.client = loop.clientGroup.NewPlain(descriptor, request.Plain.Preamble, s)
+	if termination := request.Plain.Termination; termination != nil {
+		s.client = loop.clientGroup.NewTerminated(descriptor, *termination, request.Plain.Preamble, s)
+	} else {
+		s.client = loop.clientGroup.NewPlain(descriptor, request.Plain.Preamble, s)
+	}
 	request.Plain.Preamble = nil
 	return s
 }

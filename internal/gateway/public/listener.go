@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/gateway/clientleg"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
 )
@@ -57,6 +58,7 @@ func openListener(endpoint netip.AddrPort, clientTimeout time.Duration, filter [
 
 // acceptClients runs until the listeners' poller is closed.
 func (server *Server) acceptClients() {
+	defer server.handshakes.Close()
 	raw, err := server.listeners.poller.SyscallConn()
 	var accepted []acceptedClient
 	var unlisted []*connection
@@ -65,7 +67,10 @@ func (server *Server) acceptClients() {
 		err = raw.Read(func(uintptr) (hasEvents bool) {
 			accepted, hasEvents, acceptErr = server.listeners.acceptBatch(accepted[:0])
 			for _, next := range accepted {
-				if admitted := server.serveClient(next); admitted != nil {
+				next.isListed = server.replicator.takeHandshake(next.getTuple())
+				if server.isRoutedByName(next.publicPort) {
+					server.startHandshake(next)
+				} else if admitted := server.serveClient(server.findService(next.publicPort), next, ovgatev1.TLS_TLS_UNSPECIFIED); admitted != nil {
 					unlisted = append(unlisted, admitted)
 				}
 			}
@@ -95,18 +100,14 @@ type connection struct {
 	backend *backend
 }
 
-// serveClient starts or refuses the session of a connection. It returns an admitted connection
-// that no backup has yet.
-func (server *Server) serveClient(accepted acceptedClient) *connection {
-	descriptor, client := accepted.descriptor, accepted.client
-	service, t := server.findService(accepted.publicPort), newTuple(client.Addr().As4(), client.Port(), accepted.publicPort)
-	isListed := server.replicator.takeHandshake(t)
-	switch admitted := server.admitClient(service, descriptor, client, t); {
+// serveClient starts or refuses the session of a connection that has been treated according to mode. It returns
+// an admitted connection that no backup has yet.
+func (server *Server) serveClient(service *publishedService, accepted acceptedClient, mode ovgatev1.TLS) *connection {
+	switch admitted := server.admitClient(service, accepted, mode); {
 	case admitted == nil:
-		if unix.Close(descriptor); isListed {
-			server.replicator.removeConnection(t)
-		}
-	case isListed:
+		unix.Close(accepted.descriptor)
+		server.unlistClient(accepted)
+	case accepted.isListed:
 		admitted.startSession()
 	default:
 		return admitted
@@ -114,25 +115,36 @@ func (server *Server) serveClient(accepted acceptedClient) *connection {
 	return nil
 }
 
+// unlistClient follows the close of a connection without a session.
+func (server *Server) unlistClient(accepted acceptedClient) {
+	if accepted.isListed {
+		server.replicator.removeConnection(accepted.getTuple())
+	}
+}
+
 // admitClient returns nil for a refusal. service is nil if it was unpublished during the handshake.
-func (server *Server) admitClient(service *publishedService, descriptor int, client netip.AddrPort, t tuple) *connection {
+func (server *Server) admitClient(service *publishedService, accepted acceptedClient, mode ovgatev1.TLS) *connection {
 	if service == nil {
 		return nil
 	}
-	p := service.pool.Load()
+	p, client := service.pool.Load(), accepted.client
 	gateway, publication := server.config.Gateway, p.record.Publication
-	if !p.allowsSource(client.Addr()) {
-		gateway.CountRefusal("source_not_allowed")
+	if publication.Tls != mode {
 		return nil
 	}
-	c := &connection{server: server, service: service, descriptor: descriptor, pool: p, tuple: t}
+	if !p.allowsSource(client.Addr()) {
+		gateway.CountRefusal(string(reasonSourceNotAllowed))
+		return nil
+	}
+	c := &connection{server: server, service: service, descriptor: accepted.descriptor, pool: p, tuple: accepted.getTuple()}
 	c.request = p.newRequest(p.selectTargets(gateway.LocateVM, server.health, false), c)
 	c.request.Client = client
 	if !gateway.AdmitPublicSession(&c.request) {
 		return nil
 	}
+	c.request.Plain.Preamble, c.request.Plain.Termination = accepted.input, accepted.termination
 	if publication.ProxyProtocol {
-		c.request.Plain.Preamble = encodeProxyHeader(client, netip.AddrPortFrom(server.address, uint16(publication.PublicPort)))
+		c.request.Plain.Preamble = append(encodeProxyHeader(client, netip.AddrPortFrom(server.address, accepted.publicPort)), accepted.input...)
 	}
 	c.backend = p.findBackend(c.request.Targets[0].Location.VM)
 	c.backend.sessionCount.Add(1)

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ovgate/ovgate/internal/gateway/clientleg"
 )
 
 const (
@@ -53,6 +55,15 @@ type acceptedClient struct {
 	descriptor int
 	client     netip.AddrPort
 	publicPort uint16
+	// isListed is set if a backup has confirmed the connection's tuple for its SYN.
+	isListed bool
+	// On the shared port, either input has been read for the guest, or termination is set.
+	input       []byte
+	termination *clientleg.Termination
+}
+
+func (accepted acceptedClient) getTuple() tuple {
+	return newTuple(accepted.client.Addr().As4(), accepted.client.Port(), accepted.publicPort)
 }
 
 // newListenerSet returns an empty set. The caller must close its poller.
@@ -197,7 +208,7 @@ func (set *listenerSet) acceptBatch(batch []acceptedClient) (_ []acceptedClient,
 				return batch, true, acceptErr
 			}
 			source := peer.(*unix.SockaddrInet4)
-			batch = append(batch, acceptedClient{descriptor, netip.AddrPortFrom(netip.AddrFrom4(source.Addr), uint16(source.Port)), uint16(event.Fd)})
+			batch = append(batch, acceptedClient{descriptor: descriptor, client: netip.AddrPortFrom(netip.AddrFrom4(source.Addr), uint16(source.Port)), publicPort: uint16(event.Fd)})
 		}
 	}
 	return batch, true, nil

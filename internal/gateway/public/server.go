@@ -1,6 +1,7 @@
 // Package public serves published services to unmodified clients.
 //
-// A Server accepts on one port of its gateway's public address for each service. It replicates a
+// A Server accepts on one port of its gateway's public address for each service, or on a port that
+// services share by their TLS server names. It replicates a
 // SYN's 4-tuple to two other gateways before the kernel answers, chooses a backend and hands the socket
 // to an event loop. It is also the backup of other gateways: after a verdict it takes over the dead
 // gateway's address and resets its clients, which have no heartbeat to tell them.
@@ -8,6 +9,7 @@ package public
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -23,6 +25,7 @@ import (
 	"github.com/ovgate/ovgate/internal/cluster/mesh"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/net/admission"
 )
 
 const (
@@ -65,18 +68,22 @@ type Config struct {
 	OnPortsChanged func()
 	// IsSuspended keeps the ports closed until Server.Resume, since another process of the machine serves the address.
 	IsSuspended bool
+	// Handshakes limits the connections to the shared port that have no session yet.
+	Handshakes admission.Config
 }
 
 // Server is safe for concurrent use.
 type Server struct {
-	config     Config
-	address    netip.Addr
-	replicator replicator
-	keeper     addressKeeper
-	claim      addressClaim
-	health     *healthMonitor
-	workers    sync.WaitGroup
-	ports      atomic.Pointer[[]byte]
+	config      Config
+	address     netip.Addr
+	replicator  replicator
+	keeper      addressKeeper
+	claim       addressClaim
+	health      *healthMonitor
+	certificate *certificateSource
+	handshakes  *admission.NameController
+	workers     sync.WaitGroup
+	ports       atomic.Pointer[[]byte]
 	// synSocket captures and releases SYNs.
 	synSocket *os.File
 	isFlooded atomic.Bool
@@ -97,6 +104,8 @@ type Server struct {
 
 	servicesMutex sync.Mutex
 	services      map[uint16]*publishedService
+	// namedServices holds the services with a TLS mode, by their DNS names.
+	namedServices map[string]*publishedService
 	// changedPorts holds the ports of the records since the last review, and whether each is published.
 	changedPorts map[uint16]bool
 
@@ -113,7 +122,7 @@ func NewServer(config Config) (*Server, error) {
 	server := &Server{
 		config: config, address: netip.MustParseAddr(config.Settings.Address),
 		services: map[uint16]*publishedService{}, reviewRequests: make(chan struct{}, 1), protected: map[model.IncarnationID]*protectedGateway{},
-		changedPorts: map[uint16]bool{}, health: newHealthMonitor(model.IncarnationID(config.Registration.Incarnation), config.GetTime),
+		namedServices: map[string]*publishedService{}, changedPorts: map[uint16]bool{}, health: newHealthMonitor(model.IncarnationID(config.Registration.Incarnation), config.GetTime),
 	}
 	server.replicator.config, server.replicator.log.connections = &server.config, map[tuple]int{}
 	server.keeper = addressKeeper{interfaceName: config.Settings.Interface, ownAddress: server.address, owner: newOwnerID(model.IncarnationID(config.Registration.Incarnation))}
@@ -124,6 +133,10 @@ func NewServer(config Config) (*Server, error) {
 	server.isSuspended.Store(config.IsSuspended)
 	server.replicator.releaseSYN = server.releaseSYN
 	var err error
+	if server.certificate, err = loadCertificateSource(&config.Settings); err != nil {
+		return nil, err
+	}
+	server.handshakes = admission.NewNameController(config.Handshakes, server.certificate.newTLSConfig(), nameRouter{server})
 	if server.synSocket, err = openRawSocket(server.address); err != nil {
 		return nil, err
 	}
@@ -156,19 +169,24 @@ func (server *Server) ApplyPublication(record *ovgatev1.PublicationRecord) {
 // updateService returns the service of record, and its new pool unless it is deleted.
 func (server *Server) updateService(record *ovgatev1.PublicationRecord) (*publishedService, *pool) {
 	port := uint16(record.Publication.GetPublicPort())
+	if port == 0 {
+		return server.updateNamedService(record)
+	}
 	server.servicesMutex.Lock()
 	defer server.servicesMutex.Unlock()
-	service := server.services[port]
-	if service == nil {
-		service = &publishedService{}
-	}
-	server.changedPorts[port] = !record.Deleted && port != 0
-	if !server.changedPorts[port] {
-		delete(server.services, port)
+	server.changedPorts[port] = !record.Deleted
+	return applyRecord(server.services, port, record)
+}
+
+// applyRecord does the work of updateService on the entry of services that has key.
+func applyRecord[Key comparable](services map[Key]*publishedService, key Key, record *ovgatev1.PublicationRecord) (*publishedService, *pool) {
+	service := cmp.Or(services[key], &publishedService{})
+	if record.Deleted {
+		delete(services, key)
 		return service, nil
 	}
 	service.pool.Store(newPool(record, service.pool.Load()))
-	server.services[port] = service
+	services[key] = service
 	return service, service.pool.Load()
 }
 
@@ -197,6 +215,7 @@ func (server *Server) Run(ctx context.Context) {
 	defer server.reviewServices(ctx, false)
 	server.workers.Go(func() { server.runTakeovers(ctx) })
 	server.workers.Go(server.captureSYNs)
+	server.workers.Go(func() { server.certificate.runReloads(ctx) })
 	server.workers.Go(server.acceptClients)
 	server.workers.Go(func() { server.runHealthChecks(ctx) })
 	for ticks, reviews := time.Tick(tickInterval), time.Tick(reviewInterval); ; {
@@ -264,6 +283,9 @@ func (server *Server) takeChangedPorts(includesAll bool) (changes map[uint16]boo
 		for port := range server.services {
 			changes[port] = true
 		}
+	}
+	if len(server.namedServices) > 0 {
+		changes[model.ServerNamePort] = true
 	}
 	return changes
 }

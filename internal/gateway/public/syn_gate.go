@@ -145,7 +145,8 @@ func (server *Server) selectServedSYNs(syns []heldSYN) []heldSYN {
 func (server *Server) refuseExcessSYNs(syns []heldSYN, limiter *rate.Limiter) []heldSYN {
 	return slices.DeleteFunc(syns, func(syn heldSYN) bool {
 		clientAddress, clientPort, publicPort := syn.tuple.getParts()
-		if admission.AllowAtRate(limiter, server.config.Gateway.GetAdmissionRate(server.getPortTenant(publicPort))) {
+		// The tenant of a connection to the shared port is limited once its ClientHello has arrived.
+		if server.isRoutedByName(publicPort) || admission.AllowAtRate(limiter, server.config.Gateway.GetAdmissionRate(server.getPortTenant(publicPort))) {
 			return false
 		}
 		sendSegment(server.synSocket, packet.EmptySegment{

@@ -155,6 +155,10 @@ func (conn *admittedConn) releaseSlot() {
 
 // sendRefusal does not block, since the socket's send buffer is empty.
 func (conn *admittedConn) sendRefusal(reason Reason) {
+	if conn.controller.omitsRetryDelay {
+		conn.closeFor(reason)
+		return
+	}
 	retryDelay := conn.controller.scheduleRetry(time.Now())
 	if reason == ReasonOverloaded {
 		retryDelay = max(retryDelay, OverloadRetryDelay)

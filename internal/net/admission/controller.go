@@ -86,7 +86,9 @@ type Controller struct {
 	// tenantLimiter applies GetRateLimit.
 	tenantLimiter *rate.Limiter
 	handle        func(*tls.Conn)
-	goroutines    sync.WaitGroup
+	// omitsRetryDelay is set for clients that do not know the refusal's format.
+	omitsRetryDelay bool
+	goroutines      sync.WaitGroup
 
 	mutex       sync.Mutex
 	connections fairQueue[*admittedConn]

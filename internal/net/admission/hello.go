@@ -36,11 +36,19 @@ func hasFirstRecord(input []byte) bool {
 // record does not hold one. It validates nothing else, since crypto/tls parses the message again.
 // Letting crypto/tls find the name would take a goroutine for every connection that is refused.
 func parseServerName(input []byte) string {
+	var record cryptobyte.String
+	if rest := cryptobyte.String(input); !rest.Skip(3) || !rest.ReadUint16LengthPrefixed(&record) {
+		return ""
+	}
+	return parseMessageServerName(record)
+}
+
+// parseMessageServerName is parseServerName for the content of the ClientHello's records.
+func parseMessageServerName(record cryptobyte.String) string {
 	// The message's type and length, its legacy version and its random bytes.
 	const fixedSize = 1 + 3 + 2 + 32
-	var record, skipped, extensions cryptobyte.String
-	rest := cryptobyte.String(input)
-	if !rest.Skip(3) || !rest.ReadUint16LengthPrefixed(&record) || !record.Skip(fixedSize) ||
+	var skipped, extensions cryptobyte.String
+	if !record.Skip(fixedSize) ||
 		!record.ReadUint8LengthPrefixed(&skipped) || // session ID
 		!record.ReadUint16LengthPrefixed(&skipped) || // cipher suites
 		!record.ReadUint8LengthPrefixed(&skipped) || // compression methods
