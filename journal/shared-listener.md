@@ -13,7 +13,7 @@
 
 **Why `tproxy` was replaced.** It worked: one socket served 20,000 ports, from a table that ended with its process. But a gateway then refused to start without Linux 5.13 and `nft_tproxy`, which breaks deployments that run today. It changed the machine's ruleset, also in every test with a public address. All tenants shared one accept queue, so one tenant's flood filled it for the others. Steering also takes another program's port without an error, so each port had to be bound once anyway. What it saved was descriptors, of which the packaged unit has plenty.
 
-**The listeners share one epoll instance and one goroutine.** It is level-triggered, so ports with clients take turns. A review handles only the changed records, and the ports that could not be opened. It opens at most 256 listeners, because the same goroutine selects the backups. Only a change of the gateway's availability and the start or end of a SYN flood visit every listener.
+**The listeners share one epoll instance.** The first version accepted all ports on one goroutine. But an admission may wait, for the audit log or for a control node, and would then delay every tenant. So the events are one-shot, and a port has a goroutine while it has connections. A review handles only the changed records, and the ports that could not be opened. It opens at most 256 listeners, because the same goroutine selects the backups. Only a change of the gateway's availability and the start or end of a SYN flood visit every listener.
 
 **The reservation is static:** a sixteenth of the descriptor limit, at least the former 1,024, and at most half. Taking descriptors from the sessions as ports open would make a gateway's capacity fall below its open sessions.
 

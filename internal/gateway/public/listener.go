@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -56,35 +57,36 @@ func openListener(endpoint netip.AddrPort, clientTimeout time.Duration, filter [
 	return descriptor, nil
 }
 
-// acceptClients runs until the listeners' poller is closed.
+// acceptClients runs until the listeners' poller is closed. A port has a goroutine only while it has connections.
+// An admission that waits therefore delays no other port, and the port's further clients wait in its accept queue.
 func (server *Server) acceptClients() {
 	defer server.handshakes.Close()
-	raw, err := server.listeners.poller.SyscallConn()
-	var accepted []acceptedClient
+	var batches sync.WaitGroup
+	defer batches.Wait()
+	startBatch := func(port uint16) { batches.Go(func() { server.serveBatch(port) }) }
+	for raw, err := server.listeners.poller.SyscallConn(); err == nil; {
+		err = raw.Read(func(uintptr) bool { return server.listeners.takeReadyPorts(startBatch) })
+	}
+}
+
+func (server *Server) serveBatch(port uint16) {
+	defer server.listeners.watchPort(port)
+	batch, err := server.listeners.acceptBatch(port)
 	var unlisted []*connection
-	for err == nil {
-		var acceptErr error
-		err = raw.Read(func(uintptr) (hasEvents bool) {
-			accepted, hasEvents, acceptErr = server.listeners.acceptBatch(accepted[:0])
-			for _, next := range accepted {
-				next.isListed = server.replicator.takeHandshake(next.getTuple())
-				if server.isRoutedByName(next.publicPort) {
-					server.startHandshake(next)
-				} else if admitted := server.serveClient(server.findService(next.publicPort), next, ovgatev1.TLS_TLS_UNSPECIFIED); admitted != nil {
-					unlisted = append(unlisted, admitted)
-				}
-			}
-			if len(unlisted) > 0 {
-				server.replicator.holdConnections(unlisted)
-				clear(unlisted)
-				unlisted = unlisted[:0]
-			}
-			return hasEvents
-		})
-		if err == nil && acceptErr != nil {
-			server.config.Gateway.CountRefusal("accept_failed")
-			time.Sleep(acceptRetryDelay)
+	for _, accepted := range batch {
+		accepted.isListed = server.replicator.takeHandshake(accepted.getTuple())
+		if server.isRoutedByName(port) {
+			server.startHandshake(accepted)
+		} else if admitted := server.serveClient(server.findService(port), accepted, ovgatev1.TLS_TLS_UNSPECIFIED); admitted != nil {
+			unlisted = append(unlisted, admitted)
 		}
+	}
+	if len(unlisted) > 0 {
+		server.replicator.holdConnections(unlisted)
+	}
+	if err != nil {
+		server.config.Gateway.CountRefusal("accept_failed")
+		time.Sleep(acceptRetryDelay)
 	}
 }
 

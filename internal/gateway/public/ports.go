@@ -136,7 +136,7 @@ func (set *listenerSet) openPort(port uint16, filter []unix.SockFilter) error {
 func (set *listenerSet) addListener(port uint16, descriptor int) error {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	if err := unix.EpollCtl(set.pollerDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(port)}); err != nil {
+	if err := unix.EpollCtl(set.pollerDescriptor, unix.EPOLL_CTL_ADD, descriptor, newListenerEvent(port)); err != nil {
 		return fmt.Errorf("watch the listener of port %d: %w", port, err)
 	}
 	set.descriptors[port] = descriptor
@@ -188,28 +188,42 @@ func (set *listenerSet) isGated(port uint16, now time.Duration) bool {
 	return int64(now) < set.gatedUntil[port].Load()
 }
 
-// acceptBatch appends up to acceptBatchSize connections to batch, and reports whether any listener had one. The
-// ports take turns, since epoll moves a reported listener to the end of its list. It is safe for concurrent use.
-func (set *listenerSet) acceptBatch(batch []acceptedClient) (_ []acceptedClient, hasEvents bool, err error) {
+func newListenerEvent(port uint16) *unix.EpollEvent {
+	return &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: int32(port)}
+}
+
+// takeReadyPorts calls onReady for some of the ports that have a connection, and reports whether more may be ready.
+// A port is reported again only after watchPort. Like the next two methods, it is safe for concurrent use.
+func (set *listenerSet) takeReadyPorts(onReady func(port uint16)) (mayHaveMore bool) {
 	var events [acceptBatchSize]unix.EpollEvent
-	eventCount, waitErr := unix.EpollWait(set.pollerDescriptor, events[:], 0)
-	if eventCount <= 0 {
-		return batch, errors.Is(waitErr, unix.EINTR), nil
+	eventCount, err := unix.EpollWait(set.pollerDescriptor, events[:], 0)
+	for _, event := range events[:max(0, eventCount)] {
+		onReady(uint16(event.Fd))
 	}
+	return eventCount == len(events) || errors.Is(err, unix.EINTR)
+}
+
+func (set *listenerSet) watchPort(port uint16) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	for _, event := range events[:eventCount] {
-		listener, isOpen := set.descriptors[uint16(event.Fd)]
-		for count := 0; isOpen && count < acceptBatchSize/eventCount; count++ {
-			descriptor, peer, acceptErr := unix.Accept4(listener, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
-			if errors.Is(acceptErr, unix.EAGAIN) || errors.Is(acceptErr, unix.ECONNABORTED) {
-				break
-			} else if acceptErr != nil {
-				return batch, true, acceptErr
-			}
-			source := peer.(*unix.SockaddrInet4)
-			batch = append(batch, acceptedClient{descriptor: descriptor, client: netip.AddrPortFrom(netip.AddrFrom4(source.Addr), uint16(source.Port)), publicPort: uint16(event.Fd)})
-		}
+	if listener, isOpen := set.descriptors[port]; isOpen {
+		_ = unix.EpollCtl(set.pollerDescriptor, unix.EPOLL_CTL_MOD, listener, newListenerEvent(port)) // It fails only for an unregistered descriptor.
 	}
-	return batch, true, nil
+}
+
+// acceptBatch returns up to acceptBatchSize connections of port, also with an error.
+func (set *listenerSet) acceptBatch(port uint16) (batch []acceptedClient, err error) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	for listener, isOpen := set.descriptors[port]; isOpen && len(batch) < acceptBatchSize; {
+		descriptor, peer, err := unix.Accept4(listener, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+		if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.ECONNABORTED) {
+			break
+		} else if err != nil {
+			return batch, err
+		}
+		source := peer.(*unix.SockaddrInet4)
+		batch = append(batch, acceptedClient{descriptor: descriptor, client: netip.AddrPortFrom(netip.AddrFrom4(source.Addr), uint16(source.Port)), publicPort: port})
+	}
+	return batch, nil
 }
