@@ -1,12 +1,16 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,18 +23,19 @@ import (
 
 const (
 	dnsPort        = 10053
+	dnsZone        = "fleet.test"
 	healthInterval = 5 * time.Second
 )
 
-func getPublicationFlags(node Node) []string {
+func getPublicationFlags(node Node, gatewayFlags ...string) []string {
 	if node.Role == roleControl {
-		return []string{"--dns-zone", "fleet.test", "--dns-listen", node.getEndpoint(dnsPort)}
+		return []string{"--dns-zone", dnsZone, "--dns-listen", node.getEndpoint(dnsPort)}
 	}
-	return []string{"--public-address", netip.AddrFrom4([4]byte{127, 20, byte(node.Index / 250), byte(1 + node.Index%250)}).String()}
+	return append([]string{"--public-address", netip.AddrFrom4([4]byte{127, 20, byte(node.Index / 250), byte(1 + node.Index%250)}).String()}, gatewayFlags...)
 }
 
 // publishServices gives each service two backends of its tenant, out of vmCount.
-func (fleet *Fleet) publishServices(ctx context.Context, count, vmCount int) ([]*ovgatev1.Publication, error) {
+func (fleet *Fleet) publishServices(ctx context.Context, count, vmCount int, mode ovgatev1.TLS) ([]*ovgatev1.Publication, error) {
 	publications := make([]*ovgatev1.Publication, count)
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxCallCount)
@@ -44,7 +49,7 @@ func (fleet *Fleet) publishServices(ctx context.Context, count, vmCount int) ([]
 				return err
 			}
 			response, err := admin.PublishService(ctx, &ovgatev1.PublishServiceRequest{
-				Name: service.Name, Tenant: service.Tenant, Publication: &ovgatev1.Publication{HealthIntervalMs: uint32(healthInterval.Milliseconds())},
+				Name: service.Name, Tenant: service.Tenant, Publication: &ovgatev1.Publication{Tls: mode, HealthIntervalMs: uint32(healthInterval.Milliseconds())},
 			})
 			publications[index] = response.GetService().GetPublication()
 			return err
@@ -53,16 +58,19 @@ func (fleet *Fleet) publishServices(ctx context.Context, count, vmCount int) ([]
 	return publications, calls.Wait()
 }
 
-// exchangePublishedEcho resolves a service at nameServer, and has its name echoed through the first address.
-func exchangePublishedEcho(nameServer Node, publication *ovgatev1.Publication) error {
+// exchangePublishedEcho resolves a service at nameServer, and has its name echoed through the first address. roots verify a service with a TLS mode.
+func exchangePublishedEcho(nameServer Node, publication *ovgatev1.Publication, roots *x509.CertPool) error {
 	const timeout = 5 * time.Second
 	response, err := dns.Exchange(new(dns.Msg).SetQuestion(publication.DnsName+".", dns.TypeA), nameServer.getEndpoint(dnsPort))
 	if err != nil || len(response.Answer) == 0 {
 		return errors.Join(fmt.Errorf("%s has no address", publication.DnsName), err)
 	}
-	conn, err := net.DialTimeout("tcp4", net.JoinHostPort(response.Answer[0].(*dns.A).A.String(), fmt.Sprint(publication.PublicPort)), timeout)
+	conn, err := net.DialTimeout("tcp4", net.JoinHostPort(response.Answer[0].(*dns.A).A.String(), fmt.Sprint(cmp.Or(publication.PublicPort, 443))), timeout)
 	if err != nil {
 		return err
+	}
+	if publication.Tls == ovgatev1.TLS_TLS_TERMINATE {
+		conn = tls.Client(conn, &tls.Config{ServerName: publication.DnsName, RootCAs: roots})
 	}
 	defer conn.Close()
 	deadlineErr := conn.SetDeadline(time.Now().Add(timeout))
@@ -74,15 +82,17 @@ func exchangePublishedEcho(nameServer Node, publication *ovgatev1.Publication) e
 	return nil
 }
 
-func (fleet *Fleet) countFailedEchoes(publications []*ovgatev1.Publication) float64 {
-	const clientCount = 64
+// recordEchoes measures the time from each service's DNS query to its echo.
+func (fleet *Fleet) recordEchoes(phase string, publications []*ovgatev1.Publication, clientCount int, roots *x509.CertPool) {
 	var failureCount atomic.Int64
 	var clients errgroup.Group
 	clients.SetLimit(clientCount)
+	durations, phaseStart := make([]time.Duration, len(publications)), time.Now()
 	for index, publication := range publications {
 		clients.Go(func() error {
-			err := exchangePublishedEcho(fleet.controls[index%controlCount], publication)
-			if err != nil {
+			startTime := time.Now()
+			err := exchangePublishedEcho(fleet.controls[index%controlCount], publication, roots)
+			if durations[index] = time.Since(startTime); err != nil {
 				failureCount.Add(1)
 			}
 			return err
@@ -91,7 +101,12 @@ func (fleet *Fleet) countFailedEchoes(publications []*ovgatev1.Publication) floa
 	if err := clients.Wait(); err != nil {
 		fleet.logf("first failed echo: %v", err)
 	}
-	return float64(failureCount.Load())
+	fleet.addFigure(phase+"_rate", "sessions/s", float64(len(publications))/time.Since(phaseStart).Seconds())
+	slices.Sort(durations)
+	for _, percentile := range []int{50, 99} {
+		fleet.addFigure(fmt.Sprint(phase, "_p", percentile), "ms", durations[len(durations)*percentile/100].Seconds()*1000)
+	}
+	fleet.addLimitedFigure(phase+"_unserved", "services", float64(failureCount.Load()), 0)
 }
 
 func (fleet *Fleet) countHealthChecks() (total float64, err error) {
@@ -115,10 +130,18 @@ func (fleet *Fleet) recordHealthChecks(ctx context.Context, phase string, backen
 	return errors.Join(beforeErr, usageErr, afterErr)
 }
 
-// measurePublishedServices publishes services, triples the gateways, and then connects to each service.
+// measurePublishedServices gives each service a port. A gateway needs twice as many descriptors as there are services.
 func measurePublishedServices(ctx context.Context, fleet *Fleet, sizes Sizes) error {
+	fleet.getExtraFlags = func(node Node) []string {
+		return getPublicationFlags(node, fmt.Sprint("--public-listeners=", sizes["services"]))
+	}
+	return fleet.measureServices(ctx, sizes, ovgatev1.TLS_TLS_UNSPECIFIED, nil)
+}
+
+// measureServices publishes services, connects to each, and then triples the gateways.
+func (fleet *Fleet) measureServices(ctx context.Context, sizes Sizes, mode ovgatev1.TLS, roots *x509.CertPool) error {
+	const sampleCount, clientCount = 1000, 64
 	serviceCount, gatewayCount, vmCount := sizes["services"], sizes["gateways"], sizes["tenants"]*sizes["vms_per_tenant"]
-	fleet.getExtraFlags = getPublicationFlags
 	if err := fleet.startAll(ctx, gatewayCount, 3*gatewayCount, sizes["hosts"], sizes["tenants"]); err != nil {
 		return err
 	}
@@ -126,7 +149,7 @@ func measurePublishedServices(ctx context.Context, fleet *Fleet, sizes Sizes) er
 		return err
 	}
 	startTime := time.Now()
-	publications, err := fleet.publishServices(ctx, serviceCount, vmCount)
+	publications, err := fleet.publishServices(ctx, serviceCount, vmCount, mode)
 	if err != nil {
 		return err
 	}
@@ -134,14 +157,12 @@ func measurePublishedServices(ctx context.Context, fleet *Fleet, sizes Sizes) er
 	if err := fleet.recordHealthChecks(ctx, "idle", 2*serviceCount); err != nil {
 		return err
 	}
+	fleet.recordEchoes("one_client", publications[:min(sampleCount, serviceCount)], 1, roots)
+	fleet.recordEchoes("all_services", publications, clientCount, roots)
 	startDuration, err := fleet.addGateways(ctx, 3*gatewayCount)
 	if err != nil {
 		return err
 	}
 	fleet.addFigure("gateway_start", "s", startDuration.Seconds())
-	if err := fleet.recordHealthChecks(ctx, "tripled", 2*serviceCount); err != nil {
-		return err
-	}
-	fleet.addLimitedFigure("unserved_services", "services", fleet.countFailedEchoes(publications), 0)
-	return nil
+	return fleet.recordHealthChecks(ctx, "tripled", 2*serviceCount)
 }
