@@ -1,7 +1,6 @@
 package public
 
 import (
-	"context"
 	"encoding/binary"
 	"maps"
 	"math/rand/v2"
@@ -13,7 +12,6 @@ import (
 	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/gateway/session"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 // One gateway, the backend's checker, checks a backend and tells the others while it is unhealthy.
@@ -30,8 +28,6 @@ const (
 	checkerTimeout = 3*healthReportInterval + 2*reviewInterval
 	// maxReportResultCount keeps a HealthReport within the size of a control message.
 	maxReportResultCount = 24
-	// checkBatchCount batches of checks start in each reviewInterval.
-	checkBatchCount = 25
 )
 
 // backendKey identifies what a check connects to. It does not depend on the service or on its public port.
@@ -191,20 +187,6 @@ func (monitor *healthMonitor) reviewChecks(locate locateFunc, isAvailable bool) 
 		monitor.nextReport = now + healthReportInterval - reviewInterval/2
 	}
 	return checks, reports
-}
-
-// startChecksEvenly spreads checks over reviewInterval, because a session's packets would wait behind a burst
-// of them at the event loops and the hosts. It returns at the end of that interval or of ctx.
-func startChecksEvenly(ctx context.Context, checks []loop.Request, start func(loop.Request)) {
-	startTime, batchCount := time.Now(), max(1, min(len(checks), checkBatchCount))
-	for index := range batchCount {
-		for _, check := range checks[len(checks)*index/batchCount : len(checks)*(index+1)/batchCount] {
-			start(check)
-		}
-		if !wait.Sleep(ctx, reviewInterval*time.Duration(index+1)/time.Duration(batchCount)-time.Since(startTime)) {
-			return
-		}
-	}
 }
 
 // takeState removes what has expired, and returns the sorted checkers and the unsent results.

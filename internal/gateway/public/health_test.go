@@ -3,7 +3,6 @@ package public
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -213,20 +212,4 @@ func TestHealthChecksLeaveThePortsToSessions(t *testing.T) {
 	if checks, _ := monitor.reviewChecks(locateRunningVM, true); len(checks) == 0 {
 		t.Error("the refused checks did not start after the others had ended")
 	}
-}
-
-func TestChecksStartEvenly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const checkCount = 1000
-		startTime, countsByTime := time.Now(), map[time.Duration]int{}
-		startChecksEvenly(t.Context(), make([]loop.Request, checkCount), func(loop.Request) { countsByTime[time.Since(startTime)]++ })
-		if elapsed := time.Since(startTime); elapsed != reviewInterval || len(countsByTime) != checkBatchCount {
-			t.Errorf("%d batches started in %s, expected %d in %s", len(countsByTime), elapsed, checkBatchCount, reviewInterval)
-		}
-		for offset, count := range countsByTime {
-			if count != checkCount/checkBatchCount {
-				t.Errorf("%d checks started after %s, expected %d", count, offset, checkCount/checkBatchCount)
-			}
-		}
-	})
 }

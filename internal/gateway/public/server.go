@@ -26,6 +26,7 @@ import (
 	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/net/admission"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 const (
@@ -243,14 +244,16 @@ func (server *Server) listPeers() []*mesh.Peer {
 
 // runHealthChecks starts this gateway's checks and sends their results, until ctx ends.
 func (server *Server) runHealthChecks(ctx context.Context) {
-	for gateway := server.config.Gateway; ctx.Err() == nil; {
+	for gateway := server.config.Gateway; wait.Sleep(ctx, reviewInterval); {
 		checks, reports := server.health.reviewChecks(gateway.LocateVM, gateway.CheckAvailability() == nil)
+		for _, check := range checks {
+			gateway.CheckHealth(check)
+		}
 		for _, peer := range server.listPeers() {
 			for _, report := range reports {
 				server.config.Mesh.Send(peer, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_HealthReport{HealthReport: report}})
 			}
 		}
-		startChecksEvenly(ctx, checks, gateway.CheckHealth)
 	}
 }
 
