@@ -23,6 +23,6 @@ The measurements are in [shared-listener.md](shared-listener.md#measurements).
 ## For a tester
 
 - Mixed fleets: `ovgate_gateway_health_checks_total` of the new gateways should sum to one check for each backend and interval.
-- Kill, freeze or drain the checker of a silent backend. No gateway should prefer that backend in between.
+- `TestFailedCheckerIsReplaced` drains, cuts off, freezes and kills a checker. It does not look at the backends' order in between.
 - Cut one gateway from one host, and from one other gateway, in one direction.
 - Two services with the same backend and port but different intervals share one result. The later check wins.

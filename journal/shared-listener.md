@@ -35,7 +35,18 @@ These are of the `tproxy` version. `bench --fleet published_services`: 20,000 se
 
 Every publication succeeded, in 129, 145 and 223 s for all, with 64 calls at a time. A gateway then had 41 to 49 descriptors and 116 to 178 MiB, and its table had 20,000 ports. Six more gateways were ready after 3.0 to 3.8 s.
 
-The last phase is an echo through each service. In the third run, with 64 clients, all 20,000 were correct, within about 75 s. **The first two were stopped before its end.** Four clients made only about 46 a second, and a separate probe with 64 did not finish in 75 s. In eight samples, DNS took at most 4 ms and the handshake 11 ms, but the first echo took 118 to 961 ms. Without health checks, the test with 1,100 services takes under 5 s in all. The suspect is the three host processes, which answer 8,000 checks a second, started in bursts four times a second, on contended cores. That is not proven: repeat the run on an idle machine first, and if the delay stays, spread the checks' starts.
+The last phase is an echo through each service. In the third run, with 64 clients, all 20,000 were correct, within about 75 s. **The first two were stopped before its end.** Four clients made only about 46 a second, and a separate probe with 64 did not finish in 75 s. In eight samples, DNS took at most 4 ms and the handshake 11 ms, but the first echo took 118 to 961 ms. Without health checks, the test with 1,100 services takes under 5 s in all. The suspect is the three host processes, which answer 8,000 checks a second, started in bursts four times a second, on contended cores.
+
+**The bursts were a wrong guess.** The commit "Give each public port an ordinary listener again" spread each review's checks over 25 batches, and a later one removed that. These are alternating runs with ordinary listeners and 9,000 services, since the machine allowed 20,000 descriptors:
+
+| Figure | Bursts | Spread |
+| --- | --- | --- |
+| Cores of all hosts and guests | 1.04; 1.00; 1.07 | 1.49; 1.56; 1.53 |
+| One client, from the DNS query to the echo, p50 in ms | 2.4; 2.2; 3.0 | 3.3; 4.0; 6.4 |
+| The same, p99 | 21; 19; 42 | 18; 26; 38 |
+| 64 clients, p99 in ms | 172; 137; 1,040 | 201; 299; 1,322 |
+
+A burst shares system calls and wakeups, and the delay rises only as the cores fill. Every session succeeded.
 
 **What still follows the fleet's size.** Each gateway holds every service's record. Each batch of new publications also rewrites all of `public-ports.json`, which took 35% of a gateway's samples during the bulk publishing. The copy no longer uses reflection; the gain was not measured. Saving less often would lengthen the time in which a rollback can lose a port's use, so an append-only file is the next step.
 
