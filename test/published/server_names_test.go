@@ -350,6 +350,30 @@ func TestTakeoverResetsClientsOfServerNames(t *testing.T) {
 	requireResets(t, time.Now().Add(resetTimeout), clients...)
 }
 
+// A terminated session stays with the old process, which has its TLS state.
+func TestUpgradeInPlaceKeepsSessionsOfServerNames(t *testing.T) {
+	if !runInNamespace(t) {
+		return
+	}
+	createBridge(t)
+	c, certificate := harness.Start(t, "--publish", "--controls=1", "--gateways=1"), writeCertificate(t, t.TempDir())
+	c.RunSim("vm", "create", "server")
+	m := startGatewayMachine(t, c, 0, certificate.listGatewayFlags()...)
+	passed, _ := publishService(t, c, "passed", echoPort, []string{"server"}, 1, "--tls", "passthrough")
+	terminated, endpoints := publishService(t, c, "terminated", echoPort, []string{"server"}, 1, "--tls", "terminate")
+	var clients []net.Conn
+	addClients := func() {
+		conn, _ := dialTLS(t, endpoints[0], certificate.newClientConfig(terminated.DNSName))
+		clients = append(clients, conn, dialPassthrough(t, endpoints[0], passed.DNSName))
+		for _, conn := range clients {
+			requireEcho(t, conn)
+		}
+	}
+	addClients()
+	m.replaceProcess(t, c, 0, certificate.listGatewayFlags()...)
+	addClients()
+}
+
 func TestServerNamesDuringAnUpgrade(t *testing.T) {
 	if !runInNamespace(t) {
 		return

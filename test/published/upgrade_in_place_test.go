@@ -16,10 +16,10 @@ import (
 )
 
 // replaceProcess starts a successor on the machine with index, and returns once it has a session.
-func (m *gatewayMachine) replaceProcess(t *testing.T, c *harness.Cluster, index int) {
+func (m *gatewayMachine) replaceProcess(t *testing.T, c *harness.Cluster, index int, flags ...string) {
 	t.Helper()
 	name := fmt.Sprint("gateway-", index)
-	m.startProcess(t, c, name, fmt.Sprint("10.88.0.", 10+index), "--replace")
+	m.startProcess(t, c, name, fmt.Sprint("10.88.0.", 10+index), append(flags, "--replace")...)
 	harness.WaitUntil(t, waitTimeout, func() error {
 		for _, session := range c.ListSessions() {
 			if session.Gateway == name && session.TransferCount > 0 {
