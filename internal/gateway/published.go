@@ -25,7 +25,7 @@ func (inc *incarnation) createPublicServer() (err error) {
 			Settings: inc.config.Public, Gateway: inc, Mesh: inc.mesh, Registration: inc.registration,
 			ClientTimeout: inc.config.getClientTimeout(), IdleClientTimeout: cmp.Or(inc.config.ClientTimeout, model.IdleClientTimeout),
 			IsSuspended: inc.isStandby.Load(),
-			GetTime: inc.getTime, OnPortsChanged: inc.reporter.Trigger, Handshakes: inc.newPublicHandshakeConfig(),
+			GetTime:     inc.getTime, OnPortsChanged: inc.reporter.Trigger, Handshakes: inc.newPublicHandshakeConfig(),
 		})
 	}
 	return err
