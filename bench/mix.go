@@ -18,7 +18,8 @@ const (
 	mixWarmUpTime   = load.MixStartPeriod + idleSettleTime
 
 	// The search for the capacity adds capacityStep sessions at a time, while the latency's p99 is within capacityLatencyMillis.
-	capacityStep          = 3750
+	// maxCapacity is above the estimate for either system, which is 45,000 to 60,000.
+	capacityStep          = 7500
 	maxCapacity           = 10 * capacityStep
 	capacityLatencyMillis = 5
 )
@@ -42,7 +43,16 @@ func startMix(ctx context.Context, d *testbed.Deployment, sessionCount int) ([]t
 
 // measureMix observes the workers for the duration of one run, and returns the p99 of their latencies in ms.
 func (r *runner) measureMix(ctx context.Context, d *testbed.Deployment, workers ...testbed.Worker) (window, float64, error) {
-	w, err := measureWorkers(ctx, d.Layout, r.duration, workers...)
+	for _, worker := range workers {
+		if _, err := worker.RequestReport(load.Request{CollectsGarbage: true}); err != nil {
+			return window{}, 0, err
+		}
+	}
+	// The messages that those collections have delayed arrive before the window.
+	if err := waitFor(ctx, warmUpTime); err != nil {
+		return window{}, 0, err
+	}
+	w, err := measureWorkers(ctx, d.Layout, r.mixDuration, workers...)
 	var latencies []time.Duration
 	for _, report := range w.reports {
 		latencies = append(latencies, report.Latencies...)

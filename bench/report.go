@@ -85,6 +85,8 @@ func (r *row) computeAdvantage() float64 {
 
 // report collects the rows, and the notes below the table.
 type report struct {
+	// haproxyVersion names HAProxy and its TLS library.
+	haproxyVersion string
 	// rowPrefix precedes the names of the rows that are added.
 	rowPrefix    string
 	rows         []*row
@@ -143,16 +145,17 @@ func (r *report) writeTable(output io.Writer, setup string) {
 // jsonRow is an element of the report file. Ovgate and HAProxy are medians. A scenario's row
 // has Limit and Goal instead of HAProxy's figures.
 type jsonRow struct {
-	Name        string   `json:"name"`
-	Ovgate      float64  `json:"ovgate"`
-	HAProxy     float64  `json:"haproxy,omitempty"`
-	Unit        string   `json:"unit"`
-	Advantage   float64  `json:"advantage,omitempty"`
-	CPUUnit     string   `json:"cpu_unit,omitempty"`
-	OvgateRuns  []sample `json:"ovgate_runs"`
-	HAProxyRuns []sample `json:"haproxy_runs,omitempty"`
-	Limit       *float64 `json:"limit,omitempty"`
-	Goal        *float64 `json:"goal,omitempty"`
+	Name           string   `json:"name"`
+	Ovgate         float64  `json:"ovgate"`
+	HAProxy        float64  `json:"haproxy,omitempty"`
+	Unit           string   `json:"unit"`
+	Advantage      float64  `json:"advantage,omitempty"`
+	CPUUnit        string   `json:"cpu_unit,omitempty"`
+	OvgateRuns     []sample `json:"ovgate_runs"`
+	HAProxyRuns    []sample `json:"haproxy_runs,omitempty"`
+	HAProxyVersion string   `json:"haproxy_version,omitempty"`
+	Limit          *float64 `json:"limit,omitempty"`
+	Goal           *float64 `json:"goal,omitempty"`
 }
 
 func (r *report) writeJSON(path string) error {
@@ -161,6 +164,7 @@ func (r *report) writeJSON(path string) error {
 		rows = append(rows, jsonRow{
 			Name: line.name, Ovgate: line.computeMedian(testbed.Ovgate, getValue), HAProxy: line.computeMedian(testbed.HAProxy, getValue), Unit: line.unit,
 			Advantage: line.computeAdvantage(), CPUUnit: line.cpuUnit.name, OvgateRuns: line.samples[testbed.Ovgate], HAProxyRuns: line.samples[testbed.HAProxy],
+			HAProxyVersion: r.haproxyVersion,
 		})
 	}
 	for _, line := range r.scenarioRows {

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +44,9 @@ type Spec struct {
 type Request struct {
 	// ResumeTime, in CLOCK_MONOTONIC ns, asks PatternPoisson for the stalls after that resume.
 	ResumeTime int64
+	// CollectsGarbage makes the worker collect its garbage now, and from then on only at such a request.
+	// Its pauses would otherwise count as the gateway's latency.
+	CollectsGarbage bool
 }
 
 // Report covers the time since the previous one.
@@ -133,6 +138,10 @@ func (w *worker) serveRequests(decoder *json.Decoder, encoder *json.Encoder) err
 		}
 		if errors.Is(err, io.EOF) {
 			return nil
+		}
+		if request.CollectsGarbage {
+			debug.SetGCPercent(-1)
+			runtime.GC()
 		}
 		if err == nil && request.ResumeTime != 0 {
 			err = w.recordStalls(request.ResumeTime)

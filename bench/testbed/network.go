@@ -114,13 +114,14 @@ func (d *Deployment) delayClientLink() error {
 }
 
 // moderateGatewayInterrupts makes the gateway's device collect packets for InterruptInterval, like a
-// network card. veth uses NAPI, which does that, only for a peer without segmentation offload.
+// network card. veth uses NAPI, which does that, only for a peer without segmentation offload. That
+// includes UDP's, or ovgate's tunnel would receive whole bursts where HAProxy receives single segments.
 func (d *Deployment) moderateGatewayInterrupts() error {
 	if d.InterruptInterval == 0 {
 		return nil
 	}
 	return errors.Join(
-		d.fabric.runScript("ethtool --offload "+d.Gateway.name+" tso off"),
+		d.fabric.runScript("ethtool --offload "+d.Gateway.name+" tso off tx-udp-segmentation off"),
 		d.Gateway.runScript(fmt.Sprintf(`ethtool --offload eth0 gro on
 			echo %d > /sys/class/net/eth0/gro_flush_timeout
 			echo 2 > /sys/class/net/eth0/napi_defer_hard_irqs`, d.InterruptInterval.Nanoseconds())),
