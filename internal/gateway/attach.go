@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -20,7 +19,7 @@ const deferralInterval = time.Second
 
 // attachSession gives conn to the open session that attach names, or tells the client what has become of it.
 // The session was admitted when it opened, so neither a drain nor a full gateway refuses it.
-func (inc *incarnation) attachSession(conn *tls.Conn, client netip.AddrPort, attach *ovgatev1.Attach) {
+func (inc *incarnation) attachSession(conn *clientleg.Conn, client netip.AddrPort, attach *ovgatev1.Attach) {
 	if !inc.waitForExpectedSession(conn, attach.SessionId) {
 		conn.NetConn().Close()
 		return
@@ -38,7 +37,7 @@ func (inc *incarnation) attachSession(conn *tls.Conn, client netip.AddrPort, att
 		if refusal := inc.Authorize(found.GetPrincipal()); refusal != nil {
 			countResult("refused")
 			sendLastFrame(conn, frame.TypeReset, session.NewReset(refusal.Message))
-		} else if admission.Release(conn) {
+		} else if admission.Release(conn.Conn) {
 			countResult(startAttachment(found, conn, client, attach))
 		}
 	case loop.PresenceInTransfer:
@@ -57,7 +56,7 @@ func (inc *incarnation) attachSession(conn *tls.Conn, client netip.AddrPort, att
 }
 
 // waitForTransfer sends Deferred frames until changed is closed. It reports false if the deadline of conn passes first.
-func waitForTransfer(conn *tls.Conn, changed <-chan struct{}) bool {
+func waitForTransfer(conn *clientleg.Conn, changed <-chan struct{}) bool {
 	for ticks := time.Tick(deferralInterval); ; {
 		select {
 		case <-changed:
@@ -71,9 +70,9 @@ func waitForTransfer(conn *tls.Conn, changed <-chan struct{}) bool {
 }
 
 // startAttachment returns the result for the metrics.
-func startAttachment(found loop.FoundSession, conn *tls.Conn, client netip.AddrPort, attach *ovgatev1.Attach) (result string) {
+func startAttachment(found loop.FoundSession, conn *clientleg.Conn, client netip.AddrPort, attach *ovgatev1.Attach) (result string) {
 	id := fmt.Sprintf("%016x", attach.SessionId)
-	tenant, user, err := found.Start(attach, conn, admission.Unwrap(conn).(*clientleg.Transport), client)
+	tenant, user, err := found.Start(attach, conn, client)
 	if err != nil {
 		slog.Debug("connection not attached", "session", id, "client", client, "error", err)
 		return "outdated"

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,6 +17,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/daemon"
+	"github.com/ovgate/ovgate/internal/gateway/clientleg"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/gateway/public"
 	"github.com/ovgate/ovgate/internal/gateway/transfer"
@@ -241,7 +241,7 @@ func (inc *incarnation) isSessionExpected(id uint64) bool {
 }
 
 // waitForExpectedSession returns at once for any other session. It reports false if the deadline of conn passes first.
-func (inc *incarnation) waitForExpectedSession(conn *tls.Conn, id uint64) bool {
+func (inc *incarnation) waitForExpectedSession(conn *clientleg.Conn, id uint64) bool {
 	if !inc.isSessionExpected(id) {
 		return true
 	}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 
+	"github.com/ovgate/ovgate/internal/gateway/clientleg"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/net/admission"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
@@ -22,23 +23,28 @@ func (inc *incarnation) newClientTLS() *tls.Config {
 	config.SessionTicketsDisabled = false
 	config.WrapSession = inc.sealTLSSession
 	config.UnwrapSession = inc.openTLSSession
-	config.GetConfigForClient = inc.admitResumption
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if err := inc.admitResumption(hello); err != nil {
+			return nil, err
+		}
+		return admission.UnwrapHello(hello).(*clientleg.Transport).ConfigureHandshake(config), nil
+	}
 	return config
 }
 
 // admitResumption refuses a client whose fallback ticket would be refused after the key exchange. During
 // a control-plane outage, all clients of a lost gateway repeat theirs until it ends.
-func (inc *incarnation) admitResumption(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+func (inc *incarnation) admitResumption(hello *tls.ClientHelloInfo) error {
 	if !slices.Contains(hello.Extensions, extensionPreSharedKey) {
-		return nil, nil
+		return nil
 	}
 	expected, isNamed := frame.ParseFallbackName(hello.ServerName)
 	isForPredecessor := isNamed && model.IncarnationID(expected) != inc.id
 	if isForPredecessor || inc.gate.getStatus().isDraining() || inc.subscription.CheckAccess(nil) != nil {
 		admission.RefuseHello(hello)
-		return nil, net.ErrClosed
+		return net.ErrClosed
 	}
-	return nil, nil
+	return nil
 }
 
 func (inc *incarnation) sealTLSSession(connection tls.ConnectionState, session *tls.SessionState) ([]byte, error) {

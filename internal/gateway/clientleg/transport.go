@@ -1,106 +1,42 @@
 package clientleg
 
 import (
-	"encoding/binary"
+	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ovgate/ovgate/internal/protocol/tlsrecord"
 )
 
 const (
-	recordHeaderSize = 5
 	// maxRecordSize is the largest plaintext of a TLS record.
-	maxRecordSize = 16 << 10
+	maxRecordSize = tlsrecord.MaxDataSize
+	// connReadSize holds an Open frame without early data.
+	connReadSize = 2 << 10
 )
 
-// wouldBlockError is a temporary net.Error, which crypto/tls does not record as a permanent failure.
-type wouldBlockError struct{}
-
-func (wouldBlockError) Error() string   { return "no buffered input" }
-func (wouldBlockError) Timeout() bool   { return true }
-func (wouldBlockError) Temporary() bool { return true }
-
-var errWouldBlock error = wouldBlockError{}
-
-// Transport is the net.Conn below a client's tls.Conn. It uses the socket for the handshake,
-// and memory buffers once a TLS leg owns the descriptor.
-type Transport struct {
-	// Conn is nil after detach.
-	net.Conn
-	input  []byte
-	output *[]byte
-
-	// crypto/tls keeps an input buffer as large as its largest read, so reads end with each record.
-	// Tracking starts at detach, which is a record boundary unless the client sent more after its
-	// Open frame. Only memory depends on that.
-	header          [recordHeaderSize]byte
-	headerSize      uint8
-	recordRemaining uint16
-}
+// Transport is the net.Conn below a client's tls.Conn, until a leg owns the descriptor.
+type Transport struct{ tlsrecord.Transport }
 
 // NewTransport wraps an accepted connection, which must implement syscall.Conn.
-func NewTransport(conn net.Conn) *Transport { return &Transport{Conn: conn} }
+func NewTransport(conn net.Conn) *Transport { return &Transport{tlsrecord.Transport{Conn: conn}} }
 
-// SyscallConn implements syscall.Conn, until a TLS leg owns the descriptor.
+// SyscallConn implements syscall.Conn.
 func (transport *Transport) SyscallConn() (syscall.RawConn, error) {
 	return transport.Conn.(syscall.Conn).SyscallConn()
-}
-
-func (transport *Transport) Read(buffer []byte) (int, error) {
-	if transport.Conn != nil {
-		return transport.Conn.Read(buffer)
-	}
-	if len(transport.input) == 0 {
-		return 0, errWouldBlock
-	}
-	count := transport.trackRecord(transport.input[:min(len(buffer), len(transport.input))])
-	copy(buffer, transport.input[:count])
-	transport.input = transport.input[count:]
-	return count, nil
-}
-
-// trackRecord consumes and counts the leading bytes of data that belong to the current record.
-func (transport *Transport) trackRecord(data []byte) int {
-	count := 0
-	if transport.recordRemaining == 0 {
-		count = copy(transport.header[transport.headerSize:], data)
-		if transport.headerSize += uint8(count); transport.headerSize < recordHeaderSize {
-			return count
-		}
-		transport.headerSize, transport.recordRemaining = 0, binary.BigEndian.Uint16(transport.header[3:])
-	}
-	bodySize := min(len(data)-count, int(transport.recordRemaining))
-	transport.recordRemaining -= uint16(bodySize)
-	return count + bodySize
-}
-
-func (transport *Transport) Write(data []byte) (int, error) {
-	if transport.Conn != nil {
-		return transport.Conn.Write(data)
-	}
-	*transport.output = append(*transport.output, data...)
-	return len(data), nil
-}
-
-// SetWriteDeadline ignores the deadlines that crypto/tls sets around its close_notify alert once a TLS leg owns the descriptor.
-func (transport *Transport) SetWriteDeadline(deadline time.Time) error {
-	if transport.Conn == nil {
-		return nil
-	}
-	return transport.Conn.SetWriteDeadline(deadline)
 }
 
 // detachDescriptor takes the socket out of the Go network poller and returns its new descriptor.
 // It closes the original connection in any case.
 func (transport *Transport) detachDescriptor() (descriptor int, err error) {
-	conn := transport.Conn
-	transport.Conn = nil
-	defer conn.Close()
-	raw, err := conn.(syscall.Conn).SyscallConn()
+	defer transport.Close()
+	raw, err := transport.SyscallConn()
 	if err != nil {
 		return -1, fmt.Errorf("detach client socket: %w", err)
 	}
@@ -110,4 +46,63 @@ func (transport *Transport) detachDescriptor() (descriptor int, err error) {
 		return -1, fmt.Errorf("detach client socket: %w", err)
 	}
 	return descriptor, nil
+}
+
+// Conn is a client's blocking connection between its handshake and its leg. One goroutine at a time may use it.
+type Conn struct {
+	// Conn has the addresses, the deadlines and the handshake's results. It neither reads nor writes.
+	*tls.Conn
+	transport *Transport
+	codec     tlsrecord.Codec
+	unread    unreadInput
+}
+
+// unreadInput has left the socket. The plaintext precedes the ciphertext.
+type unreadInput struct{ plaintext, ciphertext []byte }
+
+// TakeOver continues conn, whose handshake over transport had the configuration of Transport.ConfigureHandshake.
+func TakeOver(conn *tls.Conn, transport *Transport) (next *Conn, err error) {
+	next = &Conn{Conn: conn, transport: transport}
+	if next.unread.ciphertext, err = transport.TakeOver(conn, &next.codec); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+func (conn *Conn) Read(buffer []byte) (int, error) {
+	unread := &conn.unread
+	for len(unread.plaintext) == 0 && len(buffer) > 0 {
+		var err error
+		if unread.plaintext, unread.ciphertext, err = conn.codec.Decode(unread.ciphertext, nil); err != nil {
+			if alert := conn.codec.AppendAlert(nil); len(alert) > 0 {
+				_, _ = conn.transport.Conn.Write(alert) // The caller gets the cause.
+			}
+			return 0, err
+		}
+		if len(unread.plaintext)+len(unread.ciphertext) == 0 {
+			ciphertext := make([]byte, connReadSize)
+			count, err := io.ReadAtLeast(conn.transport.Conn, ciphertext, 1)
+			if err != nil {
+				return 0, err
+			}
+			unread.ciphertext = ciphertext[:count]
+		}
+	}
+	count := copy(buffer, unread.plaintext)
+	unread.plaintext = unread.plaintext[count:]
+	return count, nil
+}
+
+// Write fails permanently once the socket has refused a record, or a part of one.
+func (conn *Conn) Write(data []byte) (int, error) {
+	// AppendData changes its argument, which io.Writer forbids.
+	records, err := conn.codec.AppendData(nil, bytes.Clone(data))
+	if err != nil {
+		return 0, err
+	}
+	if _, err := conn.transport.Conn.Write(records); err != nil {
+		conn.codec.AppendClose(nil)
+		return 0, err
+	}
+	return len(data), nil
 }

@@ -2,7 +2,6 @@ package loop
 
 import (
 	"crypto/ed25519"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -154,9 +153,9 @@ func (all *Attachments) Find(id uint64) FoundSession {
 
 // Start makes conn the connection of a session with PresenceHeld, or closes it. The caller has verified attach.
 // It returns the session's tenant and user once its loop has decided.
-func (found FoundSession) Start(attach *ovgatev1.Attach, conn *tls.Conn, transport *clientleg.Transport, client netip.AddrPort) (tenant, user string, err error) {
+func (found FoundSession) Start(attach *ovgatev1.Attach, conn *clientleg.Conn, client netip.AddrPort) (tenant, user string, err error) {
 	s := found.session
-	leg, err := s.loop.clientGroup.NewTLS(conn, transport, s, true)
+	leg, err := s.loop.clientGroup.NewTLS(conn, s, true)
 	if err != nil {
 		return "", "", err
 	}

@@ -143,7 +143,7 @@ func createSocketPair(t testing.TB) (ends [2]net.Conn) {
 func (loop fuzzLoop) startSession(t testing.TB) (*relay, *tlsClient) {
 	ends := createSocketPair(t)
 	transport, client := clientleg.NewTransport(ends[0]), &tlsClient{Conn: ends[1]}
-	server := tls.Server(transport, loop.serverTLS)
+	server := tls.Server(transport, transport.ConfigureHandshake(loop.serverTLS))
 	client.tls = tls.Client(client, loop.clientTLS)
 	clientResult := make(chan error)
 	go func() { clientResult <- client.tls.Handshake() }()
@@ -153,8 +153,9 @@ func (loop fuzzLoop) startSession(t testing.TB) (*relay, *tlsClient) {
 	*loop.peer = fuzzPeer{}
 	s := &relay{loop: loop.Loop, request: loop.newRequest()}
 	s.request.AttachKey = loop.attachKey
-	var err error
-	s.client, err = loop.clientGroup.NewTLS(server, transport, s, loop.attachKey != nil)
+	conn, err := clientleg.TakeOver(server, transport)
+	requireSuccess(t, err)
+	s.client, err = loop.clientGroup.NewTLS(conn, s, loop.attachKey != nil)
 	requireSuccess(t, err)
 	s.start()
 	leg := s.guest

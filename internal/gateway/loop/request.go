@@ -2,7 +2,6 @@ package loop
 
 import (
 	"crypto/ed25519"
-	"crypto/tls"
 	"fmt"
 	"net/netip"
 
@@ -74,9 +73,9 @@ func (loop *Loop) SessionCount() int { return int(loop.sessionCount.Load()) }
 
 // Start takes over a connection whose Open frame has been read. If it succeeds,
 // Gateway.EndSession follows. Otherwise the connection is closed.
-func (loop *Loop) Start(request Request, conn *tls.Conn, transport *clientleg.Transport) (err error) {
+func (loop *Loop) Start(request Request, conn *clientleg.Conn) (err error) {
 	s := &relay{loop: loop, request: request}
-	if s.client, err = loop.clientGroup.NewTLS(conn, transport, s, request.AttachKey != nil); err != nil {
+	if s.client, err = loop.clientGroup.NewTLS(conn, s, request.AttachKey != nil); err != nil {
 		return err
 	}
 	return loop.postSession(s)

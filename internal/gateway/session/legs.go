@@ -9,7 +9,7 @@ import (
 
 // Client is the leg toward the client. No method may call the Session.
 type Client interface {
-	// SendData does not retain data.
+	// SendData does not retain data. It may change data during the call, so no other goroutine may read that.
 	SendData(data []byte)
 	SendFin(finalOffset frame.Offset)
 	// QueueAck states, with the leg's next output, that the guest has the client's stream up to offset.

@@ -45,6 +45,9 @@ type admittedConn struct {
 // Unwrap returns the accepted connection below conn, which must come from a Controller.
 func Unwrap(conn *tls.Conn) net.Conn { return conn.NetConn().(*admittedConn).Conn }
 
+// UnwrapHello is Unwrap for the tls.Config.GetConfigForClient of a Controller.
+func UnwrapHello(hello *tls.ClientHelloInfo) net.Conn { return hello.Conn.(*admittedConn).Conn }
+
 // Release ends the Controller's ownership of conn, which then no longer counts against its limit.
 // It reports false if conn has been closed or evicted.
 func Release(conn *tls.Conn) bool {
