@@ -13,15 +13,17 @@ import (
 )
 
 const (
-	// The garbage collector lets the heap grow by a percentage of its live size. Sessions are most of a
-	// large heap and handshakes most of the garbage, so a large heap needs less than the default.
-	smallHeapGCPercent = 100
-	largeHeapGCPercent = 40
-	// A heap counts as large from largeHeapSize live bytes on, until it has shrunk to half of that.
-	largeHeapSize     = 32 << 20
-	heapCheckInterval = 500 * time.Millisecond
-	// The heap uses huge pages from largeHeapSize to hugePageHeapEnd bytes, which hold 60,000 sessions.
-	hugePageHeapEnd = 1 << 30
+	// A collection delays messages while it competes with the loops, and handshakes are most of the garbage.
+	// So the heap may grow between two by sessionGrowthPercent of what is live beyond fixedHeapSize, and by at
+	// least minHeapGrowth. That trades memory for latency (journal/garbage-collection.md).
+	sessionGrowthPercent = 80
+	fixedHeapSize        = 16 << 20
+	minHeapGrowth        = 12 << 20
+	defaultGCPercent     = 100
+	heapCheckInterval    = 500 * time.Millisecond
+	// The heap uses huge pages from hugePageHeapStart to hugePageHeapEnd bytes, which hold more than 60,000 sessions.
+	hugePageHeapStart = 32 << 20
+	hugePageHeapEnd   = 1 << 30
 	// hugePageBlockSize bounds what the runtime clears if a block begins in memory that was in use.
 	hugePageBlockSize = 8 << 20
 )
@@ -34,7 +36,7 @@ var adviseHugePages = sync.OnceFunc(func() {
 	for size := int64(hugePageBlockSize); size < min(debug.SetMemoryLimit(-1), hugePageHeapEnd); size += hugePageBlockSize {
 		block := make([]byte, hugePageBlockSize)
 		blocks = append(blocks, block)
-		if size > largeHeapSize {
+		if size > hugePageHeapStart {
 			_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // It fails only on a kernel without huge pages.
 		}
 	}
@@ -47,7 +49,7 @@ func adjustGCPercent(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	live, percent := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}, smallHeapGCPercent
+	live, percent := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}, defaultGCPercent
 	for ticks := time.Tick(heapCheckInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -55,20 +57,15 @@ func adjustGCPercent(ctx context.Context) {
 		case <-ticks:
 		}
 		runtimemetrics.Read(live)
-		// SetGCPercent stops all goroutines for a moment.
-		if next := chooseGCPercent(percent, live[0].Value.Uint64()); next != percent {
+		// SetGCPercent stops all goroutines for a moment. The live size changes only with a collection.
+		if next := chooseGCPercent(live[0].Value.Uint64()); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
 	}
 }
 
-func chooseGCPercent(current int, liveBytes uint64) int {
-	switch {
-	case liveBytes >= largeHeapSize:
-		return largeHeapGCPercent
-	case liveBytes < largeHeapSize/2:
-		return smallHeapGCPercent
-	}
-	return current
+func chooseGCPercent(liveBytes uint64) int {
+	live := max(int64(liveBytes), minHeapGrowth)
+	return int(max(100*minHeapGrowth, sessionGrowthPercent*(live-fixedHeapSize)) / live)
 }

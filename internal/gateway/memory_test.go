@@ -6,19 +6,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestGCPercentHasHysteresis(t *testing.T) {
-	percent := smallHeapGCPercent
-	for _, step := range []struct {
-		liveBytes uint64
-		expected  int
-	}{
-		{largeHeapSize - 1, smallHeapGCPercent},
-		{largeHeapSize, largeHeapGCPercent},
-		{largeHeapSize / 2, largeHeapGCPercent},
-		{largeHeapSize/2 - 1, smallHeapGCPercent},
-	} {
-		if percent = chooseGCPercent(percent, step.liveBytes); percent != step.expected {
-			t.Fatalf("the percentage is %d at %d live bytes, expected %d", percent, step.liveBytes, step.expected)
+func TestGCPercentFollowsTheLiveHeap(t *testing.T) {
+	for liveMiB, expected := range map[uint64]int{0: 100, 12: 100, 24: 50, 32: 40, 64: 60, 256: 75, 1 << 20: 79} {
+		if percent := chooseGCPercent(liveMiB << 20); percent != expected {
+			t.Errorf("the percentage is %d at %d MiB, expected %d", percent, liveMiB, expected)
 		}
 	}
 }
