@@ -26,7 +26,7 @@ The guess was that this alone would shorten the tail. It does not change the sha
 | --- | --- | --- |
 | 100%, and 40% from 32 MiB on, as before | 14.5 | 44 MB |
 | Always 100% | Not run; at least 14.5 | 111 MB |
-| **80% of what exceeds 16 MiB, and at least 12 MiB** | 11.8 | 75 MB, by calculation |
+| **80% of what exceeds 16 MiB, and at least 12 MiB** | 11.3 to 12.0 | 75 MB, by calculation |
 
 The first rule was not monotonic: 31 MiB could grow to 62, and 33 MiB to 46. The 16 MiB stand for fixed buffers and pooled rings, which cost a mark nothing. 80% is the most at which a large gateway's idle session, with its socket, stays near 11 KiB. A percentage that rises with the heap would do more for the tail, since the share of delayed messages grows with the session count. It was rejected, because the `memory` row would then flatter large gateways.
 
