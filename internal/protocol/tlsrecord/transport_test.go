@@ -203,6 +203,7 @@ func TestKeysAreReplacedAtTheLimit(t *testing.T) {
 func FuzzAgainstCryptoTLS(f *testing.F) {
 	f.Add([]byte("\x02a\x17\x04b\x17\x00\x00\x01\x17\x03\x01\x5a\x15\x03\x01\x00\x15\x02c\x17"), uint8(3))
 	f.Add([]byte("\x06\x18\x00\x00\x01\x01\x16\x02a\x17\x03\x18\x00\x16\x04\x00\x01\x00\x16\x02b\x17\x03\x02\x28\x15"), uint8(200))
+	f.Add([]byte("\x060\x00000\x16"), uint8(0))
 	f.Fuzz(func(t *testing.T, script []byte, partSize uint8) {
 		c := connect(t, newServerConfig(), newClientConfig(), nil)
 		clientSecret := secret(append(bytes.Clone(c.transport.clientSecret), make([]byte, 16)...))
@@ -221,7 +222,7 @@ func FuzzAgainstCryptoTLS(f *testing.F) {
 			if fragment, isHandshake := bytes.CutSuffix(content, []byte{typeHandshake}); isHandshake {
 				handshake = append(handshake, fragment...)
 			}
-			if len(handshake) == len(keyUpdatePrefix)+1 {
+			if len(handshake) == len(keyUpdatePrefix)+1 && bytes.HasPrefix(handshake, []byte(keyUpdatePrefix)) {
 				handshake, client.output = nil, client.outputSecret.advanceKey(suite)
 			}
 			// crypto/tls ignores change_cipher_spec and an empty plaintext. It waits for the end of any handshake
