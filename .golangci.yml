@@ -30,6 +30,7 @@ linters:
             - "**/internal/gateway/tcp/*.go"
             - "**/internal/util/timerwheel/*.go"
             - "**/internal/control/directory/*.go"
+            - "**/internal/gateway/health/*.go"
             - "**/internal/gateway/locator/*.go"
             - "**/internal/gateway/overflow/*.go"
             - "**/internal/gateway/path/*.go"

@@ -86,6 +86,7 @@ func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
 		StalledSessionCount: inc.abnormalCount.Load(),
 		MayHaveVerdict:      inc.mesh.MayBeSuspected(),
 		CongestionRate:      inc.congestionRate.Load(),
+		DegradedReason:      string(inc.degradation.getStatus().Reason),
 		TransferStatus:      inc.describeTransfers(),
 		ForeignAddresses:    encodeAddresses(inc.listForeignAddresses()),
 

@@ -41,6 +41,14 @@ func newMetrics(registerer prometheus.Registerer, current *atomic.Pointer[incarn
 		}
 		return 0
 	})
+	addGauge("degraded", "1 while the process moves its sessions because its network is far worse than that of the others.", func(inc *incarnation) float64 {
+		if inc.degradation.getStatus().Reason != "" {
+			return 1
+		}
+		return 0
+	})
+	addGauge("underlay_loss_ratio", "Share of the recent probes to other nodes without a timely answer.", func(inc *incarnation) float64 { return float64(inc.degradation.getSample().UnderlayLossPercent) / 100 })
+	addGauge("client_loss_ratio", "Share of retransmissions in a sample of the recent segments to clients.", func(inc *incarnation) float64 { return float64(inc.degradation.getSample().ClientLossPercent) / 100 })
 	addGauge("congestion_rate", "Recent receipts a second that showed a congested path to a host.", func(inc *incarnation) float64 { return float64(inc.congestionRate.Load()) })
 	addGauge("heard_hosts", "Hosts that answer heartbeats.", func(inc *incarnation) float64 { return float64(len(inc.peers.heardHosts.Load().names)) })
 	addGauge("feed_lag_seconds", "Age of the oldest gap or backlog in the directory feed.", func(inc *incarnation) float64 { return inc.subscription.Lag().Seconds() })

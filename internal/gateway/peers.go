@@ -63,6 +63,7 @@ func (inc *incarnation) newMeshCallbacks() mesh.Callbacks {
 			inc.peers.changed.Notify()
 			inc.handleSiblingVerdict(verdict)
 		},
+		ProbeAnswered:   inc.recordProbeAnswer,
 		AddressConflict: inc.handleAddressConflict,
 		Message: func(sender *mesh.Peer, message *ovgatev1.MeshMessage) {
 			if query := message.GetAddressQuery(); query != nil {

@@ -22,6 +22,7 @@ const (
 	planOperator    = "operator"
 	planSignal      = "signal"
 	planReplacement = "replacement"
+	planDegraded    = "degraded"
 )
 
 // The values of transferStatus.blocker.

@@ -129,7 +129,7 @@ func (inc *incarnation) handleTransferMessage(sender model.IncarnationID, messag
 
 func (inc *incarnation) describeCapacity() *ovgatev1.TransferCapacity {
 	capacity, status := &ovgatev1.TransferCapacity{}, inc.gate.getStatus()
-	if !inc.hasCheckedHosts.Load() || inc.isStandby.Load() || status.isDraining() || status.isRefusingAll() || inc.mesh.MayBeSuspected() {
+	if !inc.hasCheckedHosts.Load() || inc.isStandby.Load() || status.isDraining() || status.isRefusingAll() || inc.mesh.MayBeSuspected() || inc.degradation.getStatus().Reason != "" {
 		return capacity
 	}
 	capacity.FreeSessionCount = uint32(max(0, inc.gate.capacity-status.sessionCount))

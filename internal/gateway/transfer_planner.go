@@ -30,6 +30,8 @@ type transferPlan struct {
 	quotas map[model.IncarnationID]int
 	// selectsHost limits the plan to the sessions whose VM is on certain hosts, unless it is nil. It runs on the loops.
 	selectsHost func(name string) bool
+	// isUrgent lifts the transferWindow, which would take the holder's own loss for a saturated successor.
+	isUrgent bool
 }
 
 // candidate is another gateway's last TransferCapacity.
@@ -115,11 +117,11 @@ func (planner *transferPlanner) applyCapacity(gateway model.IncarnationID, capac
 func (planner *transferPlanner) selectSuccessor(host string, sessionCount int, now time.Duration) (successor model.IncarnationID, isLast bool) {
 	planner.mutex.Lock()
 	defer planner.mutex.Unlock()
-	if planner.pendingCount >= planner.window.getSize() {
-		return 0, true
-	}
 	isLast = true
 	for _, plan := range planner.plans {
+		if planner.pendingCount >= maxTransferWindow || !plan.isUrgent && planner.pendingCount >= planner.window.getSize() {
+			continue
+		}
 		if sessionCount-planner.leavingCount-planner.pendingCount <= plan.keptCount {
 			continue
 		}

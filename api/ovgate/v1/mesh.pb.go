@@ -850,7 +850,9 @@ type Heartbeat struct {
 	// Set in a gateway's request to a host, unless the gateway is of 19bcf43.
 	FeedStatus *FeedStatus `protobuf:"bytes,170,opt,name=feed_status,json=feedStatus,proto3" json:"feed_status,omitempty"`
 	// The monotonic clock of the sender of a reply.
-	ClockNs       uint64 `protobuf:"varint,171,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	ClockNs uint64 `protobuf:"varint,171,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	// Set in a gateway's periodic heartbeat to another gateway.
+	LinkHealth    *LinkHealth `protobuf:"bytes,280,opt,name=link_health,json=linkHealth,proto3" json:"link_health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -927,6 +929,106 @@ func (x *Heartbeat) GetClockNs() uint64 {
 	return 0
 }
 
+func (x *Heartbeat) GetLinkHealth() *LinkHealth {
+	if x != nil {
+		return x.LinkHealth
+	}
+	return nil
+}
+
+// LinkHealth is a gateway's measurement of its own network. Package health defines the values.
+type LinkHealth struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	SilentHostCount     uint32                 `protobuf:"varint,1,opt,name=silent_host_count,json=silentHostCount,proto3" json:"silent_host_count,omitempty"`
+	UnderlayLossPercent uint32                 `protobuf:"varint,2,opt,name=underlay_loss_percent,json=underlayLossPercent,proto3" json:"underlay_loss_percent,omitempty"`
+	ClientLossPercent   uint32                 `protobuf:"varint,3,opt,name=client_loss_percent,json=clientLossPercent,proto3" json:"client_loss_percent,omitempty"`
+	LacksClients        bool                   `protobuf:"varint,4,opt,name=lacks_clients,json=lacksClients,proto3" json:"lacks_clients,omitempty"`
+	Traffic             uint64                 `protobuf:"varint,5,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Degraded            bool                   `protobuf:"varint,6,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	Draining            bool                   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *LinkHealth) Reset() {
+	*x = LinkHealth{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkHealth) ProtoMessage() {}
+
+func (x *LinkHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkHealth.ProtoReflect.Descriptor instead.
+func (*LinkHealth) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LinkHealth) GetSilentHostCount() uint32 {
+	if x != nil {
+		return x.SilentHostCount
+	}
+	return 0
+}
+
+func (x *LinkHealth) GetUnderlayLossPercent() uint32 {
+	if x != nil {
+		return x.UnderlayLossPercent
+	}
+	return 0
+}
+
+func (x *LinkHealth) GetClientLossPercent() uint32 {
+	if x != nil {
+		return x.ClientLossPercent
+	}
+	return 0
+}
+
+func (x *LinkHealth) GetLacksClients() bool {
+	if x != nil {
+		return x.LacksClients
+	}
+	return false
+}
+
+func (x *LinkHealth) GetTraffic() uint64 {
+	if x != nil {
+		return x.Traffic
+	}
+	return 0
+}
+
+func (x *LinkHealth) GetDegraded() bool {
+	if x != nil {
+		return x.Degraded
+	}
+	return false
+}
+
+func (x *LinkHealth) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
 // FeedStatus tells a host which locations a gateway needs from it.
 type FeedStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -942,7 +1044,7 @@ type FeedStatus struct {
 
 func (x *FeedStatus) Reset() {
 	*x = FeedStatus{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1056,7 @@ func (x *FeedStatus) String() string {
 func (*FeedStatus) ProtoMessage() {}
 
 func (x *FeedStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1069,7 @@ func (x *FeedStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
 func (*FeedStatus) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{3}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FeedStatus) GetCurrent() bool {
@@ -992,6 +1094,7 @@ func (x *FeedStatus) GetRepeatLimit() uint32 {
 }
 
 // Challenge proves that an incarnation runs now, which a Hello cannot, since it may be a replay.
+// A gateway also measures its loss with it.
 type Challenge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not zero, the receiver answers with a Challenge that has it as echo.
@@ -1003,7 +1106,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1118,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1131,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{4}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Challenge) GetNonce() uint64 {
@@ -1054,7 +1157,7 @@ type AddressConflict struct {
 
 func (x *AddressConflict) Reset() {
 	*x = AddressConflict{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1169,7 @@ func (x *AddressConflict) String() string {
 func (*AddressConflict) ProtoMessage() {}
 
 func (x *AddressConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1182,7 @@ func (x *AddressConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressConflict.ProtoReflect.Descriptor instead.
 func (*AddressConflict) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{6}
 }
 
 // AddressQuery goes from a host to a gateway, which answers with an AddressReply once it has had the directory's snapshot.
@@ -1092,7 +1195,7 @@ type AddressQuery struct {
 
 func (x *AddressQuery) Reset() {
 	*x = AddressQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1207,7 @@ func (x *AddressQuery) String() string {
 func (*AddressQuery) ProtoMessage() {}
 
 func (x *AddressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1220,7 @@ func (x *AddressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressQuery.ProtoReflect.Descriptor instead.
 func (*AddressQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddressQuery) GetIngressAddress() []byte {
@@ -1139,7 +1242,7 @@ type AddressReply struct {
 
 func (x *AddressReply) Reset() {
 	*x = AddressReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1254,7 @@ func (x *AddressReply) String() string {
 func (*AddressReply) ProtoMessage() {}
 
 func (x *AddressReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1267,7 @@ func (x *AddressReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressReply.ProtoReflect.Descriptor instead.
 func (*AddressReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{7}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AddressReply) GetIngressAddress() []byte {
@@ -1193,7 +1296,7 @@ type GatewayQuery struct {
 
 func (x *GatewayQuery) Reset() {
 	*x = GatewayQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1308,7 @@ func (x *GatewayQuery) String() string {
 func (*GatewayQuery) ProtoMessage() {}
 
 func (x *GatewayQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1321,7 @@ func (x *GatewayQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayQuery.ProtoReflect.Descriptor instead.
 func (*GatewayQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{8}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GatewayQuery) GetKnownIncarnations() []uint64 {
@@ -1250,7 +1353,7 @@ type LocationUpdate struct {
 
 func (x *LocationUpdate) Reset() {
 	*x = LocationUpdate{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1365,7 @@ func (x *LocationUpdate) String() string {
 func (*LocationUpdate) ProtoMessage() {}
 
 func (x *LocationUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1378,7 @@ func (x *LocationUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationUpdate.ProtoReflect.Descriptor instead.
 func (*LocationUpdate) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{9}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LocationUpdate) GetLocation() *Location {
@@ -1320,7 +1423,7 @@ type LocationAck struct {
 
 func (x *LocationAck) Reset() {
 	*x = LocationAck{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1435,7 @@ func (x *LocationAck) String() string {
 func (*LocationAck) ProtoMessage() {}
 
 func (x *LocationAck) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1448,7 @@ func (x *LocationAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationAck.ProtoReflect.Descriptor instead.
 func (*LocationAck) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{10}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LocationAck) GetLocation() *Location {
@@ -1380,7 +1483,7 @@ type LocationProbe struct {
 
 func (x *LocationProbe) Reset() {
 	*x = LocationProbe{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1495,7 @@ func (x *LocationProbe) String() string {
 func (*LocationProbe) ProtoMessage() {}
 
 func (x *LocationProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1508,7 @@ func (x *LocationProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationProbe.ProtoReflect.Descriptor instead.
 func (*LocationProbe) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{11}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LocationProbe) GetVmId() []byte {
@@ -1425,7 +1528,7 @@ type UnknownVM struct {
 
 func (x *UnknownVM) Reset() {
 	*x = UnknownVM{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1540,7 @@ func (x *UnknownVM) String() string {
 func (*UnknownVM) ProtoMessage() {}
 
 func (x *UnknownVM) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1553,7 @@ func (x *UnknownVM) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownVM.ProtoReflect.Descriptor instead.
 func (*UnknownVM) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UnknownVM) GetVmId() []byte {
@@ -1474,7 +1577,7 @@ type RateLimit struct {
 
 func (x *RateLimit) Reset() {
 	*x = RateLimit{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1589,7 @@ func (x *RateLimit) String() string {
 func (*RateLimit) ProtoMessage() {}
 
 func (x *RateLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1602,7 @@ func (x *RateLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateLimit.ProtoReflect.Descriptor instead.
 func (*RateLimit) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RateLimit) GetVmId() []byte {
@@ -1537,7 +1640,7 @@ type InventoryQuery struct {
 
 func (x *InventoryQuery) Reset() {
 	*x = InventoryQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1652,7 @@ func (x *InventoryQuery) String() string {
 func (*InventoryQuery) ProtoMessage() {}
 
 func (x *InventoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1665,7 @@ func (x *InventoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryQuery.ProtoReflect.Descriptor instead.
 func (*InventoryQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InventoryQuery) GetRound() uint64 {
@@ -1602,7 +1705,7 @@ type InventoryReply struct {
 
 func (x *InventoryReply) Reset() {
 	*x = InventoryReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1717,7 @@ func (x *InventoryReply) String() string {
 func (*InventoryReply) ProtoMessage() {}
 
 func (x *InventoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1730,7 @@ func (x *InventoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReply.ProtoReflect.Descriptor instead.
 func (*InventoryReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InventoryReply) GetRound() uint64 {
@@ -1669,7 +1772,7 @@ type IncomingDomain struct {
 
 func (x *IncomingDomain) Reset() {
 	*x = IncomingDomain{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1784,7 @@ func (x *IncomingDomain) String() string {
 func (*IncomingDomain) ProtoMessage() {}
 
 func (x *IncomingDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1797,7 @@ func (x *IncomingDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncomingDomain.ProtoReflect.Descriptor instead.
 func (*IncomingDomain) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IncomingDomain) GetGrant() *Signed {
@@ -1716,7 +1819,7 @@ type AbandonedDomain struct {
 
 func (x *AbandonedDomain) Reset() {
 	*x = AbandonedDomain{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1831,7 @@ func (x *AbandonedDomain) String() string {
 func (*AbandonedDomain) ProtoMessage() {}
 
 func (x *AbandonedDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1844,7 @@ func (x *AbandonedDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonedDomain.ProtoReflect.Descriptor instead.
 func (*AbandonedDomain) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AbandonedDomain) GetUuid() string {
@@ -1773,7 +1876,7 @@ type DomainConnections struct {
 
 func (x *DomainConnections) Reset() {
 	*x = DomainConnections{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1888,7 @@ func (x *DomainConnections) String() string {
 func (*DomainConnections) ProtoMessage() {}
 
 func (x *DomainConnections) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1901,7 @@ func (x *DomainConnections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainConnections.ProtoReflect.Descriptor instead.
 func (*DomainConnections) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DomainConnections) GetVmId() []byte {
@@ -1842,7 +1945,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1957,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1970,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GrantRequest) GetVmId() []byte {
@@ -1895,7 +1998,7 @@ type FallbackAck struct {
 
 func (x *FallbackAck) Reset() {
 	*x = FallbackAck{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2010,7 @@ func (x *FallbackAck) String() string {
 func (*FallbackAck) ProtoMessage() {}
 
 func (x *FallbackAck) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2023,7 @@ func (x *FallbackAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FallbackAck.ProtoReflect.Descriptor instead.
 func (*FallbackAck) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FallbackAck) GetVmId() []byte {
@@ -1951,7 +2054,7 @@ type GuestQuery struct {
 
 func (x *GuestQuery) Reset() {
 	*x = GuestQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2066,7 @@ func (x *GuestQuery) String() string {
 func (*GuestQuery) ProtoMessage() {}
 
 func (x *GuestQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2079,7 @@ func (x *GuestQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestQuery.ProtoReflect.Descriptor instead.
 func (*GuestQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GuestQuery) GetVmId() []byte {
@@ -2012,7 +2115,7 @@ type GuestReply struct {
 
 func (x *GuestReply) Reset() {
 	*x = GuestReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2127,7 @@ func (x *GuestReply) String() string {
 func (*GuestReply) ProtoMessage() {}
 
 func (x *GuestReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2140,7 @@ func (x *GuestReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestReply.ProtoReflect.Descriptor instead.
 func (*GuestReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GuestReply) GetNonce() uint64 {
@@ -2070,7 +2173,7 @@ type SessionClaim struct {
 
 func (x *SessionClaim) Reset() {
 	*x = SessionClaim{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2185,7 @@ func (x *SessionClaim) String() string {
 func (*SessionClaim) ProtoMessage() {}
 
 func (x *SessionClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2198,7 @@ func (x *SessionClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionClaim.ProtoReflect.Descriptor instead.
 func (*SessionClaim) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{23}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SessionClaim) GetConnection() uint64 {
@@ -2140,7 +2243,7 @@ type SessionClaims struct {
 
 func (x *SessionClaims) Reset() {
 	*x = SessionClaims{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2255,7 @@ func (x *SessionClaims) String() string {
 func (*SessionClaims) ProtoMessage() {}
 
 func (x *SessionClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2268,7 @@ func (x *SessionClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionClaims.ProtoReflect.Descriptor instead.
 func (*SessionClaims) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{24}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SessionClaims) GetVmId() []byte {
@@ -2204,7 +2307,7 @@ type ClaimResult struct {
 
 func (x *ClaimResult) Reset() {
 	*x = ClaimResult{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2319,7 @@ func (x *ClaimResult) String() string {
 func (*ClaimResult) ProtoMessage() {}
 
 func (x *ClaimResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2332,7 @@ func (x *ClaimResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResult.ProtoReflect.Descriptor instead.
 func (*ClaimResult) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{25}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClaimResult) GetClaim() *SessionClaim {
@@ -2279,7 +2382,7 @@ type ClaimResults struct {
 
 func (x *ClaimResults) Reset() {
 	*x = ClaimResults{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2394,7 @@ func (x *ClaimResults) String() string {
 func (*ClaimResults) ProtoMessage() {}
 
 func (x *ClaimResults) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2407,7 @@ func (x *ClaimResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResults.ProtoReflect.Descriptor instead.
 func (*ClaimResults) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{26}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClaimResults) GetVmId() []byte {
@@ -2343,7 +2446,7 @@ type HolderQuery struct {
 
 func (x *HolderQuery) Reset() {
 	*x = HolderQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2458,7 @@ func (x *HolderQuery) String() string {
 func (*HolderQuery) ProtoMessage() {}
 
 func (x *HolderQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2471,7 @@ func (x *HolderQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderQuery.ProtoReflect.Descriptor instead.
 func (*HolderQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{27}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HolderQuery) GetVmId() []byte {
@@ -2412,7 +2515,7 @@ type HolderDenial struct {
 
 func (x *HolderDenial) Reset() {
 	*x = HolderDenial{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2527,7 @@ func (x *HolderDenial) String() string {
 func (*HolderDenial) ProtoMessage() {}
 
 func (x *HolderDenial) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2540,7 @@ func (x *HolderDenial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderDenial.ProtoReflect.Descriptor instead.
 func (*HolderDenial) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{28}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HolderDenial) GetDenied() *HolderQuery {
@@ -2466,7 +2569,7 @@ type SilenceQuery struct {
 
 func (x *SilenceQuery) Reset() {
 	*x = SilenceQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2581,7 @@ func (x *SilenceQuery) String() string {
 func (*SilenceQuery) ProtoMessage() {}
 
 func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2594,7 @@ func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceQuery.ProtoReflect.Descriptor instead.
 func (*SilenceQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{29}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SilenceQuery) GetIncarnation() uint64 {
@@ -2521,7 +2624,7 @@ type SilenceConfirmation struct {
 
 func (x *SilenceConfirmation) Reset() {
 	*x = SilenceConfirmation{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2636,7 @@ func (x *SilenceConfirmation) String() string {
 func (*SilenceConfirmation) ProtoMessage() {}
 
 func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2649,7 @@ func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceConfirmation.ProtoReflect.Descriptor instead.
 func (*SilenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{30}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SilenceConfirmation) GetIncarnation() uint64 {
@@ -2583,7 +2686,7 @@ type SilenceObjection struct {
 
 func (x *SilenceObjection) Reset() {
 	*x = SilenceObjection{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2698,7 @@ func (x *SilenceObjection) String() string {
 func (*SilenceObjection) ProtoMessage() {}
 
 func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2711,7 @@ func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceObjection.ProtoReflect.Descriptor instead.
 func (*SilenceObjection) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{31}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SilenceObjection) GetIncarnation() uint64 {
@@ -2642,7 +2745,7 @@ type VerdictQuery struct {
 
 func (x *VerdictQuery) Reset() {
 	*x = VerdictQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2757,7 @@ func (x *VerdictQuery) String() string {
 func (*VerdictQuery) ProtoMessage() {}
 
 func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2770,7 @@ func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictQuery.ProtoReflect.Descriptor instead.
 func (*VerdictQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{32}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VerdictQuery) GetIncarnation() uint64 {
@@ -2687,7 +2790,7 @@ type RebootQuery struct {
 
 func (x *RebootQuery) Reset() {
 	*x = RebootQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2802,7 @@ func (x *RebootQuery) String() string {
 func (*RebootQuery) ProtoMessage() {}
 
 func (x *RebootQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2815,7 @@ func (x *RebootQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
 func (*RebootQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{33}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RebootQuery) GetId() uint64 {
@@ -2739,7 +2842,7 @@ type RebootReply struct {
 
 func (x *RebootReply) Reset() {
 	*x = RebootReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2854,7 @@ func (x *RebootReply) String() string {
 func (*RebootReply) ProtoMessage() {}
 
 func (x *RebootReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2867,7 @@ func (x *RebootReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
 func (*RebootReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{34}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RebootReply) GetId() uint64 {
@@ -2846,7 +2949,7 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
-	"\x0freply_requested\x18\x02 \x01(\bR\x0ereplyRequested\"\xfc\x01\n" +
+	"\x0freply_requested\x18\x02 \x01(\bR\x0ereplyRequested\"\xb5\x02\n" +
 	"\tHeartbeat\x12'\n" +
 	"\x0freply_requested\x18\x01 \x01(\bR\x0ereplyRequested\x12%\n" +
 	"\x0elacks_majority\x18\x02 \x01(\bR\rlacksMajority\x12\x1f\n" +
@@ -2855,7 +2958,18 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x10stored_addresses\x18x \x01(\x06R\x0fstoredAddresses\x127\n" +
 	"\vfeed_status\x18\xaa\x01 \x01(\v2\x15.ovgate.v1.FeedStatusR\n" +
 	"feedStatus\x12\x1a\n" +
-	"\bclock_ns\x18\xab\x01 \x01(\x04R\aclockNs\"m\n" +
+	"\bclock_ns\x18\xab\x01 \x01(\x04R\aclockNs\x127\n" +
+	"\vlink_health\x18\x98\x02 \x01(\v2\x15.ovgate.v1.LinkHealthR\n" +
+	"linkHealth\"\x93\x02\n" +
+	"\n" +
+	"LinkHealth\x12*\n" +
+	"\x11silent_host_count\x18\x01 \x01(\rR\x0fsilentHostCount\x122\n" +
+	"\x15underlay_loss_percent\x18\x02 \x01(\rR\x13underlayLossPercent\x12.\n" +
+	"\x13client_loss_percent\x18\x03 \x01(\rR\x11clientLossPercent\x12#\n" +
+	"\rlacks_clients\x18\x04 \x01(\bR\flacksClients\x12\x18\n" +
+	"\atraffic\x18\x05 \x01(\x04R\atraffic\x12\x1a\n" +
+	"\bdegraded\x18\x06 \x01(\bR\bdegraded\x12\x1a\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\"m\n" +
 	"\n" +
 	"FeedStatus\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\"\n" +
@@ -3002,107 +3116,109 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(ClaimOutcome)(0),           // 1: ovgate.v1.ClaimOutcome
 	(*MeshMessage)(nil),         // 2: ovgate.v1.MeshMessage
 	(*Hello)(nil),               // 3: ovgate.v1.Hello
 	(*Heartbeat)(nil),           // 4: ovgate.v1.Heartbeat
-	(*FeedStatus)(nil),          // 5: ovgate.v1.FeedStatus
-	(*Challenge)(nil),           // 6: ovgate.v1.Challenge
-	(*AddressConflict)(nil),     // 7: ovgate.v1.AddressConflict
-	(*AddressQuery)(nil),        // 8: ovgate.v1.AddressQuery
-	(*AddressReply)(nil),        // 9: ovgate.v1.AddressReply
-	(*GatewayQuery)(nil),        // 10: ovgate.v1.GatewayQuery
-	(*LocationUpdate)(nil),      // 11: ovgate.v1.LocationUpdate
-	(*LocationAck)(nil),         // 12: ovgate.v1.LocationAck
-	(*LocationProbe)(nil),       // 13: ovgate.v1.LocationProbe
-	(*UnknownVM)(nil),           // 14: ovgate.v1.UnknownVM
-	(*RateLimit)(nil),           // 15: ovgate.v1.RateLimit
-	(*InventoryQuery)(nil),      // 16: ovgate.v1.InventoryQuery
-	(*InventoryReply)(nil),      // 17: ovgate.v1.InventoryReply
-	(*IncomingDomain)(nil),      // 18: ovgate.v1.IncomingDomain
-	(*AbandonedDomain)(nil),     // 19: ovgate.v1.AbandonedDomain
-	(*DomainConnections)(nil),   // 20: ovgate.v1.DomainConnections
-	(*GrantRequest)(nil),        // 21: ovgate.v1.GrantRequest
-	(*FallbackAck)(nil),         // 22: ovgate.v1.FallbackAck
-	(*GuestQuery)(nil),          // 23: ovgate.v1.GuestQuery
-	(*GuestReply)(nil),          // 24: ovgate.v1.GuestReply
-	(*SessionClaim)(nil),        // 25: ovgate.v1.SessionClaim
-	(*SessionClaims)(nil),       // 26: ovgate.v1.SessionClaims
-	(*ClaimResult)(nil),         // 27: ovgate.v1.ClaimResult
-	(*ClaimResults)(nil),        // 28: ovgate.v1.ClaimResults
-	(*HolderQuery)(nil),         // 29: ovgate.v1.HolderQuery
-	(*HolderDenial)(nil),        // 30: ovgate.v1.HolderDenial
-	(*SilenceQuery)(nil),        // 31: ovgate.v1.SilenceQuery
-	(*SilenceConfirmation)(nil), // 32: ovgate.v1.SilenceConfirmation
-	(*SilenceObjection)(nil),    // 33: ovgate.v1.SilenceObjection
-	(*VerdictQuery)(nil),        // 34: ovgate.v1.VerdictQuery
-	(*RebootQuery)(nil),         // 35: ovgate.v1.RebootQuery
-	(*RebootReply)(nil),         // 36: ovgate.v1.RebootReply
-	(*Signed)(nil),              // 37: ovgate.v1.Signed
-	(*ConnectionUpdate)(nil),    // 38: ovgate.v1.ConnectionUpdate
-	(*ConnectionAck)(nil),       // 39: ovgate.v1.ConnectionAck
-	(*HealthReport)(nil),        // 40: ovgate.v1.HealthReport
-	(*Location)(nil),            // 41: ovgate.v1.Location
+	(*LinkHealth)(nil),          // 5: ovgate.v1.LinkHealth
+	(*FeedStatus)(nil),          // 6: ovgate.v1.FeedStatus
+	(*Challenge)(nil),           // 7: ovgate.v1.Challenge
+	(*AddressConflict)(nil),     // 8: ovgate.v1.AddressConflict
+	(*AddressQuery)(nil),        // 9: ovgate.v1.AddressQuery
+	(*AddressReply)(nil),        // 10: ovgate.v1.AddressReply
+	(*GatewayQuery)(nil),        // 11: ovgate.v1.GatewayQuery
+	(*LocationUpdate)(nil),      // 12: ovgate.v1.LocationUpdate
+	(*LocationAck)(nil),         // 13: ovgate.v1.LocationAck
+	(*LocationProbe)(nil),       // 14: ovgate.v1.LocationProbe
+	(*UnknownVM)(nil),           // 15: ovgate.v1.UnknownVM
+	(*RateLimit)(nil),           // 16: ovgate.v1.RateLimit
+	(*InventoryQuery)(nil),      // 17: ovgate.v1.InventoryQuery
+	(*InventoryReply)(nil),      // 18: ovgate.v1.InventoryReply
+	(*IncomingDomain)(nil),      // 19: ovgate.v1.IncomingDomain
+	(*AbandonedDomain)(nil),     // 20: ovgate.v1.AbandonedDomain
+	(*DomainConnections)(nil),   // 21: ovgate.v1.DomainConnections
+	(*GrantRequest)(nil),        // 22: ovgate.v1.GrantRequest
+	(*FallbackAck)(nil),         // 23: ovgate.v1.FallbackAck
+	(*GuestQuery)(nil),          // 24: ovgate.v1.GuestQuery
+	(*GuestReply)(nil),          // 25: ovgate.v1.GuestReply
+	(*SessionClaim)(nil),        // 26: ovgate.v1.SessionClaim
+	(*SessionClaims)(nil),       // 27: ovgate.v1.SessionClaims
+	(*ClaimResult)(nil),         // 28: ovgate.v1.ClaimResult
+	(*ClaimResults)(nil),        // 29: ovgate.v1.ClaimResults
+	(*HolderQuery)(nil),         // 30: ovgate.v1.HolderQuery
+	(*HolderDenial)(nil),        // 31: ovgate.v1.HolderDenial
+	(*SilenceQuery)(nil),        // 32: ovgate.v1.SilenceQuery
+	(*SilenceConfirmation)(nil), // 33: ovgate.v1.SilenceConfirmation
+	(*SilenceObjection)(nil),    // 34: ovgate.v1.SilenceObjection
+	(*VerdictQuery)(nil),        // 35: ovgate.v1.VerdictQuery
+	(*RebootQuery)(nil),         // 36: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 37: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 38: ovgate.v1.Signed
+	(*ConnectionUpdate)(nil),    // 39: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),       // 40: ovgate.v1.ConnectionAck
+	(*HealthReport)(nil),        // 41: ovgate.v1.HealthReport
+	(*Location)(nil),            // 42: ovgate.v1.Location
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	4,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
-	11, // 1: ovgate.v1.MeshMessage.location_update:type_name -> ovgate.v1.LocationUpdate
-	12, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
-	13, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
-	14, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
-	31, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
-	32, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
-	34, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	37, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	35, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
-	36, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
-	6,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
-	7,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
-	38, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
-	39, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
-	33, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
-	8,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
-	9,  // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
-	10, // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
-	37, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
-	16, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
-	17, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
-	15, // 22: ovgate.v1.MeshMessage.rate_limit:type_name -> ovgate.v1.RateLimit
-	18, // 23: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
-	20, // 24: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
-	21, // 25: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
-	37, // 26: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
-	19, // 27: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
-	23, // 28: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
-	24, // 29: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
-	37, // 30: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
-	22, // 31: ovgate.v1.MeshMessage.fallback_ack:type_name -> ovgate.v1.FallbackAck
-	26, // 32: ovgate.v1.MeshMessage.session_claims:type_name -> ovgate.v1.SessionClaims
-	28, // 33: ovgate.v1.MeshMessage.claim_results:type_name -> ovgate.v1.ClaimResults
-	29, // 34: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
-	30, // 35: ovgate.v1.MeshMessage.holder_denial:type_name -> ovgate.v1.HolderDenial
-	40, // 36: ovgate.v1.MeshMessage.health_report:type_name -> ovgate.v1.HealthReport
-	37, // 37: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	5,  // 38: ovgate.v1.Heartbeat.feed_status:type_name -> ovgate.v1.FeedStatus
-	37, // 39: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
-	41, // 40: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 41: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	41, // 42: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	41, // 43: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
-	37, // 44: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
-	25, // 45: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
-	25, // 46: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
-	1,  // 47: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
-	27, // 48: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
-	29, // 49: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	12, // 1: ovgate.v1.MeshMessage.location_update:type_name -> ovgate.v1.LocationUpdate
+	13, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
+	14, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
+	15, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
+	32, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
+	33, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
+	35, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
+	38, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	36, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	37, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	7,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
+	8,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
+	39, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
+	40, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
+	34, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
+	9,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
+	10, // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
+	11, // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
+	38, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
+	17, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
+	18, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
+	16, // 22: ovgate.v1.MeshMessage.rate_limit:type_name -> ovgate.v1.RateLimit
+	19, // 23: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
+	21, // 24: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
+	22, // 25: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
+	38, // 26: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
+	20, // 27: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
+	24, // 28: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
+	25, // 29: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
+	38, // 30: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
+	23, // 31: ovgate.v1.MeshMessage.fallback_ack:type_name -> ovgate.v1.FallbackAck
+	27, // 32: ovgate.v1.MeshMessage.session_claims:type_name -> ovgate.v1.SessionClaims
+	29, // 33: ovgate.v1.MeshMessage.claim_results:type_name -> ovgate.v1.ClaimResults
+	30, // 34: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
+	31, // 35: ovgate.v1.MeshMessage.holder_denial:type_name -> ovgate.v1.HolderDenial
+	41, // 36: ovgate.v1.MeshMessage.health_report:type_name -> ovgate.v1.HealthReport
+	38, // 37: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	6,  // 38: ovgate.v1.Heartbeat.feed_status:type_name -> ovgate.v1.FeedStatus
+	5,  // 39: ovgate.v1.Heartbeat.link_health:type_name -> ovgate.v1.LinkHealth
+	38, // 40: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	42, // 41: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 42: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	42, // 43: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	42, // 44: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
+	38, // 45: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
+	26, // 46: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
+	26, // 47: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
+	1,  // 48: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
+	28, // 49: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
+	30, // 50: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -3157,7 +3273,7 @@ func file_ovgate_v1_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -354,8 +354,10 @@ type ReportGatewayRequest struct {
 	TransferStatus *TransferStatus `protobuf:"bytes,135,opt,name=transfer_status,json=transferStatus,proto3" json:"transfer_status,omitempty"`
 	// The ingress addresses of other incarnations that the gateway's sessions have, as 4 bytes each.
 	ForeignAddresses [][]byte `protobuf:"bytes,136,rep,name=foreign_addresses,json=foreignAddresses,proto3" json:"foreign_addresses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in Gateway.
+	DegradedReason string `protobuf:"bytes,280,opt,name=degraded_reason,json=degradedReason,proto3" json:"degraded_reason,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReportGatewayRequest) Reset() {
@@ -582,6 +584,13 @@ func (x *ReportGatewayRequest) GetForeignAddresses() [][]byte {
 		return x.ForeignAddresses
 	}
 	return nil
+}
+
+func (x *ReportGatewayRequest) GetDegradedReason() string {
+	if x != nil {
+		return x.DegradedReason
+	}
+	return ""
 }
 
 // ReleasedPort is a public port in quarantine.
@@ -825,8 +834,10 @@ type ReportGatewayResponse struct {
 	Publications *PublicationStatus `protobuf:"bytes,55,opt,name=publications,proto3" json:"publications,omitempty"`
 	// Every live gateway has received the changes of the directory that are older than this.
 	FleetFeedLagMs int64 `protobuf:"varint,135,opt,name=fleet_feed_lag_ms,json=fleetFeedLagMs,proto3" json:"fleet_feed_lag_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The control node's last connection to the gateway's client endpoint has failed.
+	ListenerUnreached bool `protobuf:"varint,280,opt,name=listener_unreached,json=listenerUnreached,proto3" json:"listener_unreached,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReportGatewayResponse) Reset() {
@@ -885,6 +896,13 @@ func (x *ReportGatewayResponse) GetFleetFeedLagMs() int64 {
 		return x.FleetFeedLagMs
 	}
 	return 0
+}
+
+func (x *ReportGatewayResponse) GetListenerUnreached() bool {
+	if x != nil {
+		return x.ListenerUnreached
+	}
+	return false
 }
 
 // PublicationStatus lets a gateway whose feed is silent find out whether its publications are still current.
@@ -2083,7 +2101,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\x12&\n" +
 	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\x127\n" +
 	"\x18deadline_decided_unix_us\x18\x06 \x01(\x03R\x15deadlineDecidedUnixUs\x12\x1b\n" +
-	"\btransfer\x18\x87\x01 \x01(\bR\btransfer\"\xc9\t\n" +
+	"\btransfer\x18\x87\x01 \x01(\bR\btransfer\"\xf3\t\n" +
 	"\x14ReportGatewayRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x04R\buptimeMs\x12\x14\n" +
@@ -2117,7 +2135,8 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x10control_clock_ns\x18Q \x01(\x03R\x0econtrolClockNs\x12(\n" +
 	"\x10may_have_verdict\x18P \x01(\bR\x0emayHaveVerdict\x12C\n" +
 	"\x0ftransfer_status\x18\x87\x01 \x01(\v2\x19.ovgate.v1.TransferStatusR\x0etransferStatus\x12,\n" +
-	"\x11foreign_addresses\x18\x88\x01 \x03(\fR\x10foreignAddresses\"\x91\x01\n" +
+	"\x11foreign_addresses\x18\x88\x01 \x03(\fR\x10foreignAddresses\x12(\n" +
+	"\x0fdegraded_reason\x18\x98\x02 \x01(\tR\x0edegradedReason\"\x91\x01\n" +
 	"\fReleasedPort\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -2132,12 +2151,13 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x10HeardHostChanges\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x14\n" +
 	"\x05heard\x18\x02 \x03(\tR\x05heard\x12\x18\n" +
-	"\aunheard\x18\x03 \x03(\tR\aunheard\"\xd0\x01\n" +
+	"\aunheard\x18\x03 \x03(\tR\aunheard\"\x80\x02\n" +
 	"\x15ReportGatewayResponse\x12.\n" +
 	"\x13heard_hosts_version\x18\x01 \x01(\x04R\x11heardHostsVersion\x12\x19\n" +
 	"\bclock_ns\x18\x02 \x01(\x03R\aclockNs\x12@\n" +
 	"\fpublications\x187 \x01(\v2\x1c.ovgate.v1.PublicationStatusR\fpublications\x12*\n" +
-	"\x11fleet_feed_lag_ms\x18\x87\x01 \x01(\x03R\x0efleetFeedLagMs\"Y\n" +
+	"\x11fleet_feed_lag_ms\x18\x87\x01 \x01(\x03R\x0efleetFeedLagMs\x12.\n" +
+	"\x12listener_unreached\x18\x98\x02 \x01(\bR\x11listenerUnreached\"Y\n" +
 	"\x11PublicationStatus\x12!\n" +
 	"\fstaleness_ns\x18\x01 \x01(\x03R\vstalenessNs\x12!\n" +
 	"\funchanged_ns\x18\x02 \x01(\x03R\vunchangedNs\"K\n" +

@@ -593,7 +593,7 @@ func (*TransferCapacityQuery) Descriptor() ([]byte, []int) {
 // TransferCapacity says which sessions the sender would store now.
 type TransferCapacity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero if the sender is starting, draining, overloaded or cut off.
+	// Zero if the sender is starting, draining, overloaded, degraded or cut off.
 	FreeSessionCount uint32 `protobuf:"varint,1,opt,name=free_session_count,json=freeSessionCount,proto3" json:"free_session_count,omitempty"`
 	// The registered hosts that do not answer the sender.
 	SilentHosts   []string `protobuf:"bytes,2,rep,name=silent_hosts,json=silentHosts,proto3" json:"silent_hosts,omitempty"`

@@ -31,6 +31,8 @@ type Reporter struct {
 
 	mutex         sync.Mutex
 	fleetFeedTime time.Time
+	// listenerReachedAt and listenerUnreachedAt are the last times at which a control node has stated that.
+	listenerReachedAt, listenerUnreachedAt time.Time
 }
 
 // NewReporter returns a Reporter. build is called concurrently and returns a new report for a
@@ -55,6 +57,23 @@ func (reporter *Reporter) GetFleetFeedTime() time.Time {
 	reporter.mutex.Lock()
 	defer reporter.mutex.Unlock()
 	return reporter.fleetFeedTime
+}
+
+// IsListenerUnreached reports whether all control nodes that answer fail to connect to the gateway's client endpoint.
+func (reporter *Reporter) IsListenerUnreached() bool {
+	reporter.mutex.Lock()
+	defer reporter.mutex.Unlock()
+	return time.Since(reporter.listenerUnreachedAt) < 2*reportInterval && time.Since(reporter.listenerReachedAt) >= 2*reportInterval
+}
+
+func (reporter *Reporter) recordListenerState(isUnreached bool) {
+	reporter.mutex.Lock()
+	defer reporter.mutex.Unlock()
+	if isUnreached {
+		reporter.listenerUnreachedAt = time.Now()
+	} else {
+		reporter.listenerReachedAt = time.Now()
+	}
 }
 
 func (reporter *Reporter) raiseFleetFeedTime(feedTime time.Time) {
@@ -90,6 +109,7 @@ func (reporter *Reporter) sendReports(ctx context.Context, conn *connection, tri
 			}
 			if err == nil {
 				reporter.raiseFleetFeedTime(sentAt.Add(-time.Duration(response.FleetFeedLagMs) * time.Millisecond))
+				reporter.recordListenerState(response.ListenerUnreached)
 			}
 			if response.GetHeardHostsVersion() == report.HeardHostsVersion {
 				confirmedVersion = report.HeardHostsVersion

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"net/netip"
+	"slices"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/liveness"
@@ -39,6 +40,9 @@ func (mesh *Mesh) handleHeartbeat(sender *Peer, source netip.AddrPort, port live
 		}
 		return
 	}
+	if heartbeat.LinkHealth != nil {
+		sender.linkHealth.Store(&receivedHealth{heartbeat.LinkHealth, mesh.getTime()})
+	}
 	if heartbeat.ClockNs != 0 {
 		sender.clockOffset.Store(int64(heartbeat.ClockNs) - int64(mesh.getTime()))
 	}
@@ -60,6 +64,14 @@ func (mesh *Mesh) IsAnswering(host *Peer) bool {
 	mesh.mutex.RLock()
 	defer mesh.mutex.RUnlock()
 	return host != nil && mesh.monitor.IsAnswering(host.Incarnation, mesh.getTime())
+}
+
+// ListAnsweringHosts returns the hosts for which IsAnswering holds, and the number of all hosts.
+func (mesh *Mesh) ListAnsweringHosts() (answering []*Peer, hostCount int) {
+	mesh.mutex.RLock()
+	defer mesh.mutex.RUnlock()
+	now, hosts := mesh.getTime(), mesh.peers.byRole[ovgatev1.Role_ROLE_HOST]
+	return slices.DeleteFunc(slices.Clone(hosts), func(host *Peer) bool { return !mesh.monitor.IsAnswering(host.Incarnation, now) }), len(hosts)
 }
 
 // TakeChangedHosts returns the names of the hosts for which GetHost, IsHeard or IsAnswering may have changed since the last call.

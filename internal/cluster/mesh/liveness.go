@@ -34,6 +34,8 @@ func (mesh *Mesh) performActions(actions []liveness.Action) {
 		if peer := mesh.GetPeer(action.To); peer != nil {
 			if action.Kind == liveness.SendHeartbeatRequest {
 				mesh.fillFeedStatus(message.GetHeartbeat(), peer)
+			} else if action.Kind == liveness.SendHeartbeat && peer.Role == ovgatev1.Role_ROLE_GATEWAY {
+				message.GetHeartbeat().LinkHealth = mesh.linkHealth.Load()
 			}
 			mesh.sendMessage(mesh.getSocket(action.Port), peer, peer.Endpoint, message)
 		}
@@ -46,6 +48,8 @@ func (mesh *Mesh) handleLiveness(sender *Peer, message *ovgatev1.MeshMessage) bo
 	case *ovgatev1.MeshMessage_Challenge:
 		if body.Challenge.Nonce != 0 {
 			mesh.Send(sender, newChallenge(0, body.Challenge.Nonce))
+		} else if mesh.callbacks.ProbeAnswered != nil {
+			mesh.callbacks.ProbeAnswered(sender, body.Challenge.Echo)
 		}
 	case *ovgatev1.MeshMessage_SilenceQuery:
 		mesh.answerSilenceQuery(sender, body.SilenceQuery)

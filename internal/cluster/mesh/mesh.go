@@ -50,6 +50,8 @@ type Callbacks struct {
 	Message func(sender *Peer, message *ovgatev1.MeshMessage)
 	// GatewayHeartbeat follows the answer to a gateway's heartbeat request. status may be nil.
 	GatewayHeartbeat func(gateway *Peer, status *ovgatev1.FeedStatus)
+	// ProbeAnswered takes the nonce of a SendProbe, or any other that sender has echoed.
+	ProbeAnswered func(sender *Peer, nonce uint64)
 	// AddressConflict is called when witness hears another gateway with the local ingress address.
 	AddressConflict func(witness *Peer)
 	// TraceSessions answers a client's session query. It reports false while the node's list of gateways may be incomplete.
@@ -77,6 +79,7 @@ type Config struct {
 type Mesh struct {
 	// storedAddresses is a model.AddressFilter.
 	storedAddresses atomic.Uint64
+	linkHealth      atomic.Pointer[ovgatev1.LinkHealth]
 
 	identity *Identity
 	// self is the first registration. A renewal changes only its certificate.

@@ -67,6 +67,7 @@ type Peer struct {
 	createdAt        time.Duration
 	// clockOffset is a lower bound on a host's clock minus the local one, or 0 before its first answer.
 	clockOffset atomic.Int64
+	linkHealth  atomic.Pointer[receivedHealth]
 	// getChannel derives the keys at first use: most pairs of nodes never exchange a message.
 	getChannel func() (*channel, error)
 }

@@ -48,6 +48,7 @@ func (server *Server) ListGateways(context.Context, *ovgatev1.ListGatewaysReques
 			State: gateway.GetState(now), Reason: string(gateway.CheckAvailability(now)),
 			SessionCount: report.GetSessionCount(), SessionCapacity: report.GetSessionCapacity(), StalledSessionCount: report.GetStalledSessionCount(),
 			FeedLagMs: report.GetFeedLagMs(), HeardHostCount: uint32(len(gateway.HeardHosts)), TransferStatus: report.GetTransferStatus(),
+			DegradedReason: report.GetDegradedReason(),
 		}
 		if gateway.Record.Released {
 			row.IngressAddress = ""

@@ -65,6 +65,8 @@ func (server *Server) queryLoads(ctx context.Context, response *ovgatev1.Rebalan
 			switch {
 			// A gateway that is full or overloaded gains most from a rebalancing.
 			case reason != "" && reason != broker.ReasonNoCapacity && reason != broker.ReasonOverloaded:
+			case gateway.IsDegraded():
+				response.Obstacles = append(response.Obstacles, fmt.Sprintf("gateway %s is degraded: %s", registration.Name, gateway.Report.DegradedReason))
 			case !registration.AdoptsSessions:
 				response.Obstacles = append(response.Obstacles, fmt.Sprintf("gateway %s has version %s, which transfers no session", registration.Name, registration.Version))
 			case gateway.Report.SessionCapacity > 0:

@@ -94,6 +94,15 @@ func (gateway *Gateway) CheckAvailability(now time.Time) Reason {
 	return ""
 }
 
+// IsDegraded reports whether the gateway moves its sessions away because of its network.
+func (gateway *Gateway) IsDegraded() bool { return gateway.Report.GetDegradedReason() != "" }
+
+// removeDegraded reorders candidates. It returns all of them if all are degraded, since that is better than a refusal.
+func removeDegraded(candidates []*Gateway) []*Gateway {
+	candidates, _ = narrowCandidates(candidates, func(gateway *Gateway) bool { return !gateway.IsDegraded() })
+	return candidates
+}
+
 // GetReportTime returns a time at or after which the report was built.
 func (gateway *Gateway) GetReportTime() time.Time {
 	return gateway.ReportedAt.Add(-gateway.reportDelay)

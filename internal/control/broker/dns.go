@@ -128,5 +128,5 @@ func selectPublicGateways(state *directory.State, service *ovgatev1.Service, gat
 			candidates = append(candidates, gateway)
 		}
 	}
-	return selectGateways(candidates, "", rand.New(runtimeSource{}))
+	return selectGateways(removeDegraded(candidates), "", rand.New(runtimeSource{}))
 }

@@ -61,6 +61,7 @@ type observedGateway struct {
 	name              string // from the reporter's certificate
 	heardHostsVersion uint64
 	isProbing         bool
+	hasProbeFailed    bool
 	nextProbeAt       time.Time
 }
 
@@ -136,6 +137,14 @@ func (fleet *Fleet) RemoveGateway(incarnation model.IncarnationID) {
 	fleet.mutex.Lock()
 	defer fleet.mutex.Unlock()
 	delete(fleet.incarnations, incarnation)
+}
+
+// HasProbeFailed reports whether the last connection to an incarnation's client listener has failed.
+func (fleet *Fleet) HasProbeFailed(incarnation model.IncarnationID) bool {
+	fleet.mutex.RLock()
+	defer fleet.mutex.RUnlock()
+	observed := fleet.incarnations[incarnation]
+	return observed != nil && observed.hasProbeFailed
 }
 
 // ListGateways returns every registered incarnation without a stored verdict.
@@ -230,7 +239,7 @@ func (fleet *Fleet) probeListener(ctx context.Context, dial DialFunc, observed *
 	}
 	fleet.mutex.Lock()
 	defer fleet.mutex.Unlock()
-	observed.isProbing = false
+	observed.isProbing, observed.hasProbeFailed = false, err != nil
 	// A timeout may be one lost SYN, so it only lets the last success age. A refusal is certain.
 	if err == nil {
 		observed.ReachedAt = startTime

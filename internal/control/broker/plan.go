@@ -149,6 +149,7 @@ func planOffers(state *directory.State, target destination, caller directory.Cal
 		}
 		return nil, denied
 	}
+	candidates = removeDegraded(candidates)
 	var offers []plannedOffer
 	for _, gateway := range selectGateways(candidates, findTargetZone(state, target, candidates), random) {
 		ticket := &ovgatev1.Ticket{

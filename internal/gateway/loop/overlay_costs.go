@@ -11,6 +11,8 @@ import (
 const (
 	costInterval      = 100 * time.Millisecond
 	costIntervalCount = 5
+	// CostPeriod is the time that AddOverlayCosts covers.
+	CostPeriod = costIntervalCount * costInterval
 )
 
 type overlayCost struct {

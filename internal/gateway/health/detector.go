@@ -1,0 +1,204 @@
+// Package health decides, without I/O, whether a gateway is degraded: whether its network is so much
+// worse than that of the other gateways that its sessions are better off there.
+//
+// Each gateway measures itself, sends the Sample in its heartbeats, and compares it with those of its
+// peers. A fault that the peers see too, such as that of a host or of the whole fleet, makes no
+// difference between them. See journal/degraded-gateways.md.
+package health
+
+import (
+	"slices"
+	"time"
+)
+
+// Interval separates two calls of Detector.Update.
+const Interval = 500 * time.Millisecond
+
+const (
+	// onsetCount samples with a symptom make a gateway degraded. A sample without one cancels one of them.
+	onsetCount = 5
+	// A gateway stays degraded for minHoldTime after its last symptom, since an empty gateway shows few. The time
+	// doubles up to maxHoldTime if it is degraded again within relapseTime of a recovery.
+	minHoldTime = 30 * time.Second
+	maxHoldTime = 16 * time.Minute
+	relapseTime = 10 * time.Minute
+	// A symptom that begins within arrivalTime of a session's arrival from a degraded gateway has followed the sessions.
+	// That lasts until there has been none for as long.
+	arrivalTime = 10 * time.Second
+
+	minLossPercent = 10
+	// A peer's value must be lower by contrastFactor to count as evidence against the local gateway.
+	contrastFactor = 4
+	// minUnreachableCount hosts exclude the fault of one host. One in unreachableDivisor makes the gateway degraded.
+	minUnreachableCount = 2
+	unreachableDivisor  = 10
+	// minSaturatingTraffic, about 20 Mbit/s or 800 small messages a second, is too little to saturate a working link.
+	minSaturatingTraffic = 4 << 20
+)
+
+// Reason names a symptom. The empty Reason is none.
+type Reason string
+
+// The symptoms, in the order of their evaluation.
+const (
+	ReasonHostsUnreachable   Reason = "hosts_unreachable"
+	ReasonUnderlayLoss       Reason = "underlay_loss"
+	ReasonClientsUnreachable Reason = "clients_unreachable"
+	ReasonClientLoss         Reason = "client_loss"
+)
+
+// Sample holds one gateway's measurements of about the last second.
+type Sample struct {
+	// SilentHostCount is the number of registered hosts that do not answer.
+	SilentHostCount int
+	// UnderlayLossPercent is the result of Prober.GetLossPercent, and ClientLossPercent that of ComputeClientLoss.
+	UnderlayLossPercent, ClientLossPercent int
+	// LacksClients is set if neither a broker nor the client of an open session reaches the client port.
+	LacksClients bool
+	// Traffic is the sessions' load in the cost units of package path, per second.
+	Traffic int
+}
+
+// Peer is the latest state of another gateway node that is ready and not draining.
+type Peer struct {
+	Sample
+	IsDegraded bool
+}
+
+// NeedsComparison reports whether the peer may be about to become degraded by its loss.
+func (peer Peer) NeedsComparison() bool {
+	return !peer.IsDegraded && peer.UnderlayLossPercent >= minLossPercent
+}
+
+// Input is what a gateway knows at one time.
+type Input struct {
+	Sample
+	HostCount int
+	// TenantTraffic is the busiest tenant's part of Traffic.
+	TenantTraffic int
+	// ArrivalCount rises with each session that arrives from another gateway.
+	ArrivalCount uint64
+	Peers        []Peer
+}
+
+// Status is a Detector's decision.
+type Status struct {
+	// Reason is set while the gateway is degraded.
+	Reason Reason
+	// HasUnreachableHosts is set while the sessions to the silent hosts should move, however few those are.
+	HasUnreachableHosts bool
+}
+
+// persistence counts up for a sample with a symptom and down for one without, between 0 and onsetCount.
+type persistence int
+
+// addSample reports whether the symptom has lasted.
+func (count *persistence) addSample(hasSymptom bool) bool {
+	if hasSymptom {
+		*count = min(*count+1, onsetCount)
+	} else {
+		*count = max(*count-1, 0)
+	}
+	return *count == onsetCount
+}
+
+// Detector holds the state of one gateway. The zero value is that of a healthy one.
+type Detector struct {
+	reason                       Reason
+	symptomCount, unreachedCount persistence
+	lastSymptom, recoveredAt     time.Duration
+	holdTime                     time.Duration
+	// healthyTraffic is a moving average of Sample.Traffic while there is no symptom.
+	healthyTraffic int
+	arrivalCount   uint64
+	// exemptUntil is the time before which a new symptom counts as having arrived with the sessions.
+	exemptUntil time.Duration
+}
+
+// Update takes the measurements at the monotonic time now.
+func (detector *Detector) Update(input Input, now time.Duration) Status {
+	healthy := slices.DeleteFunc(slices.Clone(input.Peers), func(peer Peer) bool { return peer.IsDegraded })
+	if input.ArrivalCount != detector.arrivalCount && len(healthy) < len(input.Peers) && detector.symptomCount == 0 {
+		detector.exemptUntil = now + arrivalTime
+	}
+	detector.arrivalCount = input.ArrivalCount
+
+	symptom := findSymptom(input)
+	if symptom == "" {
+		detector.healthyTraffic += (input.Traffic - detector.healthyTraffic) / 8
+	}
+	isTenantLoad := detector.isTenantLoad(input, healthy)
+	if now < detector.exemptUntil && symptom != ReasonHostsUnreachable && symptom != ReasonClientsUnreachable {
+		if max(input.UnderlayLossPercent, input.ClientLossPercent) >= minLossPercent {
+			detector.exemptUntil = now + arrivalTime
+		}
+		symptom = ""
+	}
+	if isTenantLoad {
+		symptom = ""
+	}
+	isLasting := detector.symptomCount.addSample(symptom != "")
+	switch {
+	case isLasting && detector.reason == "":
+		detector.startHold(symptom, now)
+	case isLasting:
+		detector.lastSymptom = now
+	// Without another gateway for them, the sessions of a drain must be able to come here.
+	case detector.reason != "" && (now-detector.lastSymptom >= detector.holdTime || len(healthy) == 0 && len(input.Peers) > 0):
+		detector.reason, detector.recoveredAt = "", now
+	}
+	hasUnreachableHosts := input.hasMajority(func(peer Sample) bool { return input.SilentHostCount-peer.SilentHostCount >= minUnreachableCount })
+	return Status{Reason: detector.reason, HasUnreachableHosts: detector.unreachedCount.addSample(hasUnreachableHosts && !isTenantLoad)}
+}
+
+func (detector *Detector) startHold(reason Reason, now time.Duration) {
+	if detector.holdTime == 0 || now-detector.recoveredAt >= relapseTime {
+		detector.holdTime = minHoldTime
+	} else {
+		detector.holdTime = min(2*detector.holdTime, maxHoldTime)
+	}
+	detector.reason, detector.lastSymptom = reason, now
+}
+
+// findSymptom returns the first respect in which the gateway is far worse than its peers.
+func findSymptom(input Input) Reason {
+	isLossier := func(percent, peerPercent int) bool {
+		return percent >= max(minLossPercent, contrastFactor*peerPercent)
+	}
+	switch {
+	case input.hasMajority(func(peer Sample) bool {
+		return input.SilentHostCount-peer.SilentHostCount >= max(minUnreachableCount, input.HostCount/unreachableDivisor, peer.SilentHostCount/2)
+	}):
+		return ReasonHostsUnreachable
+	case input.hasMajority(func(peer Sample) bool { return isLossier(input.UnderlayLossPercent, peer.UnderlayLossPercent) }):
+		return ReasonUnderlayLoss
+	case input.hasMajority(func(peer Sample) bool { return input.LacksClients && !peer.LacksClients }):
+		return ReasonClientsUnreachable
+	case input.hasMajority(func(peer Sample) bool { return isLossier(input.ClientLossPercent, peer.ClientLossPercent) }):
+		return ReasonClientLoss
+	}
+	return ""
+}
+
+// hasMajority reports whether at least half of all gateway nodes, which include the local one, are
+// not degraded and satisfy isBetter. So no more than half of a fleet become degraded in turn.
+func (input *Input) hasMajority(isBetter func(peer Sample) bool) bool {
+	count := 0
+	for _, peer := range input.Peers {
+		if !peer.IsDegraded && isBetter(peer.Sample) {
+			count++
+		}
+	}
+	return 2*count > len(input.Peers)
+}
+
+// isTenantLoad reports whether one tenant's traffic can explain a symptom. It would then saturate a successor too.
+// A fault lowers a gateway's traffic or leaves it near that of its peers, whereas such a tenant raises it.
+func (detector *Detector) isTenantLoad(input Input, healthy []Peer) bool {
+	if len(healthy) == 0 {
+		return false
+	}
+	slices.SortFunc(healthy, func(a, b Peer) int { return a.Traffic - b.Traffic })
+	excess := input.Traffic - healthy[(len(healthy)-1)/2].Traffic
+	return input.Traffic >= max(minSaturatingTraffic, detector.healthyTraffic/2) && 3*excess >= input.Traffic && 2*input.TenantTraffic >= excess
+}

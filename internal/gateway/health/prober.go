@@ -1,0 +1,98 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+const (
+	// ProbeInterval separates the rounds of probes. A round has one probe, and burstSize for burstTime after a loss.
+	ProbeInterval = 100 * time.Millisecond
+	burstSize     = 10
+	burstTime     = 3 * time.Second
+	// probeTimeout makes a long queue count as loss.
+	probeTimeout = 500 * time.Millisecond
+	// lossWindow is the period whose probes give the loss. Fewer than minProbeCount are too few to tell 5% from 20%.
+	lossWindow    = time.Second
+	minProbeCount = 40
+)
+
+type probe struct {
+	target     model.IncarnationID
+	sentAt     time.Duration
+	isAnswered bool
+}
+
+// Prober measures the loss of round trips to other nodes. Its cost does not depend on their number.
+// It is not safe for concurrent use.
+type Prober struct {
+	// probes is in the order of sending. The last one has lastNonce, and the first reviewedCount have passed their timeout.
+	probes        []probe
+	lastNonce     uint64
+	reviewedCount int
+	burstUntil    time.Duration
+}
+
+// StartRound returns the number of probes to send now.
+func (prober *Prober) StartRound(now time.Duration) int {
+	for _, sent := range prober.probes[prober.reviewedCount:] {
+		if now-sent.sentAt < probeTimeout {
+			break
+		}
+		if prober.reviewedCount++; !sent.isAnswered {
+			prober.StartBurst(now)
+		}
+	}
+	for prober.reviewedCount > 0 && now-prober.probes[0].sentAt >= probeTimeout+lossWindow {
+		prober.probes, prober.reviewedCount = prober.probes[1:], prober.reviewedCount-1
+	}
+	if now < prober.burstUntil {
+		return burstSize
+	}
+	return 1
+}
+
+// StartBurst raises the rate of probes. A peer that has loss needs an exact value to compare with.
+func (prober *Prober) StartBurst(now time.Duration) { prober.burstUntil = now + burstTime }
+
+// AddProbe returns the nonce for a probe to target, which is never 0.
+func (prober *Prober) AddProbe(target model.IncarnationID, now time.Duration) uint64 {
+	prober.probes = append(prober.probes, probe{target: target, sentAt: now})
+	prober.lastNonce++
+	return prober.lastNonce
+}
+
+// RecordAnswer ignores an unknown nonce and a late answer.
+func (prober *Prober) RecordAnswer(sender model.IncarnationID, nonce uint64, now time.Duration) {
+	if age := prober.lastNonce - nonce; age < uint64(len(prober.probes)) {
+		if sent := &prober.probes[len(prober.probes)-1-int(age)]; sent.target == sender && now-sent.sentAt < probeTimeout {
+			sent.isAnswered = true
+		}
+	}
+}
+
+// GetLossPercent leaves out the target with the most losses, whose own fault they may be. It is 0 without enough probes.
+func (prober *Prober) GetLossPercent() int {
+	counts := map[model.IncarnationID]LossCount{}
+	for _, sent := range prober.probes[:prober.reviewedCount] {
+		count := counts[sent.target]
+		if count.SentCount++; !sent.isAnswered {
+			count.LostCount++
+		}
+		counts[sent.target] = count
+	}
+	var total, worst LossCount
+	for _, count := range counts {
+		total.Add(count)
+		if slices.Compare([]int{count.LostCount, -count.SentCount}, []int{worst.LostCount, -worst.SentCount}) > 0 {
+			worst = count
+		}
+	}
+	total.Add(LossCount{-worst.SentCount, -worst.LostCount})
+	if total.SentCount < minProbeCount {
+		return 0
+	}
+	return total.getPercent()
+}
