@@ -24,6 +24,10 @@ const (
 	// controlCheckPeriod is the number of checks of data ports between two of the control port,
 	// unless that is suspect.
 	controlCheckPeriod = 8
+	// A host that answers no request of a check within lateThreshold is short of CPU time, or its path is. Only one in
+	// lateWorkPeriod of its checks asks for optional work, so that it catches up and yet the work ends.
+	lateThreshold  = PeerInterval
+	lateWorkPeriod = 8
 )
 
 // PortIndex names a port of a gateway: ControlPort, or i+1 for the data port of event loop i.
@@ -39,7 +43,8 @@ type check struct {
 	port                        PortIndex
 	isPending, hasControlAnswer bool
 	retryCount                  int
-	lastRequest                 time.Duration // running time
+	startTime, lastRequest      time.Duration // running time
+	hasAnswer                   bool
 }
 
 // coverage is a gateway's state for one host. The first checks take all data ports without a pause, and
@@ -50,6 +55,8 @@ type coverage struct {
 	dataCheckCount int
 	// These are running times. validUntil is HeardThreshold after the last complete check.
 	lastAnswer, validUntil time.Duration
+	// isLate is set if the first answer to the last answered check took lateThreshold.
+	isLate bool
 }
 
 // startCheck returns the request of the host's next check.
@@ -60,9 +67,11 @@ func (monitor *Monitor) startCheck(host *peer, running time.Duration) Action {
 	if monitor.self.DataPortCount > 0 && (state.port == ControlPort || !isControlPortDue) {
 		port = PortIndex(1 + state.dataCheckCount%monitor.self.DataPortCount)
 	}
-	state.check = check{index: state.index + 1, port: port, isPending: true, lastRequest: running}
+	state.check = check{index: state.index + 1, port: port, isPending: true, startTime: running, lastRequest: running}
 	host.lastSent = running
-	return newCheckRequest(host, port)
+	request := newCheckRequest(host, port)
+	request.SparesHost = state.isLate && state.index%lateWorkPeriod != 0
+	return request
 }
 
 // isControlPortSuspect reports whether all gateways and control nodes, whose heartbeats arrive at that port, have missed one.
@@ -73,7 +82,8 @@ func (monitor *Monitor) isControlPortSuspect(running time.Duration) bool {
 }
 
 func newCheckRequest(host *peer, port PortIndex) Action {
-	return Action{Kind: SendHeartbeatRequest, To: host.ID, Port: port, CheckIndex: host.coverage.index}
+	state := &host.coverage
+	return Action{Kind: SendHeartbeatRequest, To: host.ID, Port: port, CheckIndex: state.index, SparesHost: !state.hasAnswer}
 }
 
 // takeRetry reports whether the request is due again.
@@ -127,6 +137,9 @@ func (monitor *Monitor) RecordHeartbeatAnswer(id model.IncarnationID, port PortI
 	state.lastAnswer = running
 	if checkIndex != state.index {
 		return nil
+	}
+	if !state.hasAnswer {
+		state.hasAnswer, state.isLate = true, running-state.startTime >= lateThreshold
 	}
 	if port == ControlPort {
 		state.hasControlAnswer = true

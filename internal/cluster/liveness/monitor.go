@@ -69,6 +69,8 @@ type Action struct {
 	Port PortIndex
 	// CheckIndex returns in the answer to a SendHeartbeatRequest, for RecordHeartbeatAnswer.
 	CheckIndex uint32
+	// SparesHost is set in a request to a host that answers late, which must cause no work beyond its answer.
+	SparesHost bool
 }
 
 // Node describes one incarnation of a node.

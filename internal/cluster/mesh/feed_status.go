@@ -23,7 +23,7 @@ const (
 type FeedLagFunc func() (lag time.Duration, hasSnapshot bool)
 
 // fillFeedStatus completes a heartbeat request of the local gateway to host. It reuses a previous status.
-func (mesh *Mesh) fillFeedStatus(heartbeat *ovgatev1.Heartbeat, host *Peer) {
+func (mesh *Mesh) fillFeedStatus(heartbeat *ovgatev1.Heartbeat, host *Peer, sparesHost bool) {
 	if mesh.getFeedLag == nil {
 		return
 	}
@@ -35,6 +35,10 @@ func (mesh *Mesh) fillFeedStatus(heartbeat *ovgatev1.Heartbeat, host *Peer) {
 	status.Current = !hasSnapshot || lag <= maxCurrentFeedLag
 	// The rounding is random, since a fleet may have more hosts than repeats.
 	status.RepeatLimit = uint32((fleetRepeatRate + rand.IntN(hostCount)) / hostCount)
+	if sparesHost {
+		// An overload delays the directory too. The locations for every gateway would then multiply the host's load.
+		status.Current, status.RepeatLimit = true, 0
+	}
 	status.HostClockNs = 0
 	if offset := host.clockOffset.Load(); hasSnapshot && offset != 0 {
 		status.HostClockNs = uint64(max(offset+int64(now-lag), 0))

@@ -36,7 +36,7 @@ func (checks *checkSender) queueRequest(action liveness.Action) bool {
 	}
 	checks.message.GetHeartbeat().CheckIndex = action.CheckIndex
 	checks.message.GetHeartbeat().StoredAddresses = checks.mesh.storedAddresses.Load()
-	checks.mesh.fillFeedStatus(checks.message.GetHeartbeat(), host)
+	checks.mesh.fillFeedStatus(checks.message.GetHeartbeat(), host, action.SparesHost)
 	if datagram := checks.mesh.sealMessage(&checks.buffers, host, checks.message); datagram != nil {
 		copy(checks.senders[action.Port-1].Reserve(host.Endpoint, len(datagram)), datagram)
 	}

@@ -33,7 +33,7 @@ func (mesh *Mesh) performActions(actions []liveness.Action) {
 		}
 		if peer := mesh.GetPeer(action.To); peer != nil {
 			if action.Kind == liveness.SendHeartbeatRequest {
-				mesh.fillFeedStatus(message.GetHeartbeat(), peer)
+				mesh.fillFeedStatus(message.GetHeartbeat(), peer, action.SparesHost)
 			} else if action.Kind == liveness.SendHeartbeat && peer.Role == ovgatev1.Role_ROLE_GATEWAY {
 				message.GetHeartbeat().LinkHealth = mesh.linkHealth.Load()
 			}
