@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "Gateway processes that run but accept no session: {{ $value }}."
 
+      - alert: OvgateGatewayDegraded
+        # A gateway stays degraded for at least 30 s.
+        expr: max_over_time(ovgate_gateway_degraded[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} has moved its sessions away, because its network is far worse than that of the others."
+
       - alert: OvgateGatewayLost
         expr: max(ovgate_control_lost_gateways) > 0
         labels: {severity: warning}

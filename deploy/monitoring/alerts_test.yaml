@@ -61,6 +61,20 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "Gateway processes that were declared dead, with their sessions reset: 1."}
 
+  - name: a gateway is degraded for one sample
+    interval: 1m
+    input_series:
+      - {series: 'ovgate_gateway_degraded{instance="a"}', values: '0x4 1 0x14'}
+      - {series: 'ovgate_gateway_degraded{instance="b"}', values: '0x20'}
+    alert_rule_test:
+      - {alertname: OvgateGatewayDegraded, eval_time: 4m}
+      - alertname: OvgateGatewayDegraded
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Gateway a has moved its sessions away, because its network is far worse than that of the others."}
+      - {alertname: OvgateGatewayDegraded, eval_time: 11m}
+
   - name: one broker is cut off, and then a host is lost
     interval: 1m
     input_series:

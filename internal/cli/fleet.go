@@ -20,7 +20,9 @@ import (
 
 const drainPollInterval = 250 * time.Millisecond
 
-var gatewayColumns = []string{"name", "state", "ingress_address", "session_count", "session_capacity", "feed_lag_ms", "version", zoneColumn, "reason"}
+const degradedColumn = "degraded_reason"
+
+var gatewayColumns = []string{"name", "state", "ingress_address", "session_count", "session_capacity", "feed_lag_ms", "version", zoneColumn, "reason", degradedColumn}
 
 func listGateways(ctx context.Context, app *application) ([]*ovgatev1.Gateway, error) {
 	response, err := callAdmin(ctx, app, adminClient.ListGateways, &ovgatev1.ListGatewaysRequest{})

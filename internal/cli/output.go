@@ -163,10 +163,10 @@ func printRows[Row proto.Message](app *application, rows []Row, columns []string
 	if app.isJSON() {
 		return app.printJSON(wrapRows(rows))
 	}
-	// A fleet without zones has no such column.
-	if index := slices.Index(columns, zoneColumn); index >= 0 && !slices.ContainsFunc(rows, func(row Row) bool { return formatField(row, zoneColumn) != "-" }) {
-		columns = slices.Concat(columns[:index], columns[index+1:])
-	}
+	// A fleet without zones, or without a degraded gateway, has no such column.
+	columns = slices.DeleteFunc(slices.Clone(columns), func(name string) bool {
+		return (name == zoneColumn || name == degradedColumn) && !slices.ContainsFunc(rows, func(row Row) bool { return formatField(row, name) != "-" })
+	})
 	var lines bytes.Buffer
 	cells := make([]string, len(columns))
 	for index, name := range columns {

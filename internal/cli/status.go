@@ -33,7 +33,7 @@ type fleetStatus struct {
 	VMCount             uint64         `json:"vm_count"`
 	SessionCount        uint64         `json:"session_count"`
 	StalledSessionCount uint64         `json:"stalled_session_count"`
-	// FreeSessionCapacity counts ready gateways only.
+	// FreeSessionCapacity counts the ready gateways that are not degraded.
 	FreeSessionCapacity uint64        `json:"free_session_capacity"`
 	Zones               []zoneStatus  `json:"zones"`
 	Problems            []string      `json:"problems"`
@@ -122,9 +122,14 @@ func summarizeFleet(brokers []string, gateways []*ovgatev1.Gateway, hosts []*ovg
 		status.GatewayCounts[gateway.State]++
 		status.SessionCount += uint64(gateway.SessionCount)
 		status.StalledSessionCount += uint64(gateway.StalledSessionCount)
+		if gateway.DegradedReason != "" {
+			addProblem("gateway %s is degraded: %s; sessions that have not moved: %d", gateway.Name, gateway.DegradedReason, gateway.SessionCount)
+		}
 		switch gateway.State {
 		case "ready":
-			status.FreeSessionCapacity += uint64(gateway.SessionCapacity - min(gateway.SessionCount, gateway.SessionCapacity))
+			if gateway.DegradedReason == "" {
+				status.FreeSessionCapacity += uint64(gateway.SessionCapacity - min(gateway.SessionCount, gateway.SessionCapacity))
+			}
 		case "unavailable":
 			addProblem("gateway %s is unavailable: %s", gateway.Name, gateway.Reason)
 		case "dead":

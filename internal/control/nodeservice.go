@@ -178,7 +178,7 @@ func (service nodeService) ReportGateway(ctx context.Context, request *ovgatev1.
 	version := service.fleet.RecordReport(getPeer(ctx).Name, request, time.Now())
 	return &ovgatev1.ReportGatewayResponse{
 		HeardHostsVersion: version, ClockNs: service.fleet.ReadClock(time.Now()), Publications: service.hub.GetPublicationStatus(service.mirror),
-		FleetFeedLagMs: service.getFleetFeedLag().Milliseconds(), ListenerUnreached: service.fleet.HasProbeFailed(model.IncarnationID(request.Incarnation)),
+		FleetFeedLagMs: service.getFleetFeedLag().Milliseconds(), ListenerUnreached: service.fleet.IsListenerUnreached(model.IncarnationID(request.Incarnation), time.Now()),
 	}, nil
 }
 

@@ -126,14 +126,18 @@ func (monitor *healthMonitor) checkHealth() {
 		LacksClients: input.LacksClients, Traffic: uint64(input.Traffic), Degraded: status.Reason != "", Draining: monitor.gate.getStatus().isDraining(),
 	})
 	monitor.applyStatus(status, input)
+	if status.Reason == "" && monitor.detector.HasSymptom() {
+		// That opens the transfer streams in both directions, which takes seconds on a lossy link.
+		monitor.queryCapacities()
+	}
 }
 
 func (monitor *healthMonitor) measureClients(input *health.Input) {
-	latest, hasInput := map[string]health.LossCount{}, false
+	activity := loop.ClientActivity{Tenants: map[string]health.LossCount{}}
 	for index, eventLoop := range monitor.loops {
-		hasInput = eventLoop.SampleClients(&monitor.clientSamples[index], 1+clientSampleSize/len(monitor.loops), latest) || hasInput
+		eventLoop.SampleClients(&monitor.clientSamples[index], 1+clientSampleSize/len(monitor.loops), &activity)
 	}
-	monitor.clientWindow = append(monitor.clientWindow[max(0, len(monitor.clientWindow)+1-clientWindowSize):], latest)
+	monitor.clientWindow = append(monitor.clientWindow[max(0, len(monitor.clientWindow)+1-clientWindowSize):], activity.Tenants)
 	totals := map[string]health.LossCount{}
 	for _, tenants := range monitor.clientWindow {
 		for tenant, count := range tenants {
@@ -143,7 +147,7 @@ func (monitor *healthMonitor) measureClients(input *health.Input) {
 	}
 	input.ClientLossPercent = health.ComputeClientLoss(totals)
 	// A flood of handshakes can keep the brokers out, but not the segments of open sessions.
-	input.LacksClients = !hasInput && !monitor.gate.getStatus().isRefusing() && monitor.reporter.IsListenerUnreached()
+	input.LacksClients = activity.HasSilentClient && !activity.HasInput && !monitor.gate.getStatus().isRefusing() && monitor.reporter.IsListenerUnreached()
 }
 
 func (monitor *healthMonitor) measureTraffic(input *health.Input) {

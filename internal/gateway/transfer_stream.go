@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -20,6 +22,7 @@ import (
 	"github.com/ovgate/ovgate/internal/cluster/mesh"
 	"github.com/ovgate/ovgate/internal/cluster/pki"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/net/rawsocket"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 	"github.com/ovgate/ovgate/internal/util/wait"
 )
@@ -189,6 +192,7 @@ func (inc *incarnation) dialStream(ctx context.Context, gateway model.Incarnatio
 	if err != nil {
 		return nil, err
 	}
+	shortenRetransmissions(socket)
 	config := inc.credentials.NewMutualClientTLS(ovgatev1.Role_ROLE_GATEWAY)
 	config.NextProtos = []string{transferProtocol}
 	conn := tls.Client(socket, config)
@@ -218,6 +222,7 @@ func (inc *incarnation) acceptTransferStreams(server *http.Server) {
 	server.TLSConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		// With a further name, crypto/tls could fall back to HTTP/1.1.
 		if slices.Equal(hello.SupportedProtos, config.NextProtos) {
+			shortenRetransmissions(hello.Conn)
 			return config, nil
 		}
 		return nil, nil
@@ -281,4 +286,16 @@ func (inc *incarnation) receiveMessages(conn *tls.Conn) error {
 		}
 	}
 	return err
+}
+
+// shortenRetransmissions lets the sessions of a gateway with a lossy link leave it in time.
+func shortenRetransmissions(conn net.Conn) {
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+		conn = wrapper.NetConn()
+	}
+	if socket, isSocket := conn.(syscall.Conn); isSocket {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { rawsocket.ShortenRetransmissions(int(descriptor)) }) // A closed socket fails at its next use.
+		}
+	}
 }

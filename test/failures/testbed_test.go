@@ -215,12 +215,18 @@ func (bed *testbed) createGuest() {
 	bed.guest = duplex.ListenInNamespace(bed.t, "web", bed.prefix+"web")
 }
 
-func (bed *testbed) dialFromClient(ctx context.Context, network, address string) (conn net.Conn, err error) {
-	err = duplex.RunInNamespace(bed.prefix+"client", func() (err error) {
-		conn, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
-		return err
-	})
-	return conn, err
+func (bed *testbed) dialFromClient(ctx context.Context, network, address string) (net.Conn, error) {
+	return bed.newDialFunc("client")(ctx, network, address)
+}
+
+func (bed *testbed) newDialFunc(machine string) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (conn net.Conn, err error) {
+		err = duplex.RunInNamespace(bed.prefix+machine, func() (err error) {
+			conn, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
+			return err
+		})
+		return conn, err
+	}
 }
 
 // newClient returns a client whose sockets are in the namespace "client".

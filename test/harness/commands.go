@@ -35,6 +35,7 @@ type Gateway struct {
 	Name           string `json:"name"`
 	State          string `json:"state"`
 	Reason         string `json:"reason"`
+	DegradedReason string `json:"degraded_reason"`
 	IngressAddress string `json:"ingress_address"`
 	SessionCount   int    `json:"session_count"`
 }

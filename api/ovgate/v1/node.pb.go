@@ -834,7 +834,7 @@ type ReportGatewayResponse struct {
 	Publications *PublicationStatus `protobuf:"bytes,55,opt,name=publications,proto3" json:"publications,omitempty"`
 	// Every live gateway has received the changes of the directory that are older than this.
 	FleetFeedLagMs int64 `protobuf:"varint,135,opt,name=fleet_feed_lag_ms,json=fleetFeedLagMs,proto3" json:"fleet_feed_lag_ms,omitempty"`
-	// The control node's last connection to the gateway's client endpoint has failed.
+	// The control node's recent connections to the gateway's client endpoint have failed.
 	ListenerUnreached bool `protobuf:"varint,280,opt,name=listener_unreached,json=listenerUnreached,proto3" json:"listener_unreached,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

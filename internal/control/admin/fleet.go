@@ -50,6 +50,9 @@ func (server *Server) ListGateways(context.Context, *ovgatev1.ListGatewaysReques
 			FeedLagMs: report.GetFeedLagMs(), HeardHostCount: uint32(len(gateway.HeardHosts)), TransferStatus: report.GetTransferStatus(),
 			DegradedReason: report.GetDegradedReason(),
 		}
+		if row.Reason == "" && gateway.IsDegraded() {
+			row.Reason = "degraded"
+		}
 		if gateway.Record.Released {
 			row.IngressAddress = ""
 		}

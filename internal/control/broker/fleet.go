@@ -61,7 +61,6 @@ type observedGateway struct {
 	name              string // from the reporter's certificate
 	heardHostsVersion uint64
 	isProbing         bool
-	hasProbeFailed    bool
 	nextProbeAt       time.Time
 }
 
@@ -139,12 +138,12 @@ func (fleet *Fleet) RemoveGateway(incarnation model.IncarnationID) {
 	delete(fleet.incarnations, incarnation)
 }
 
-// HasProbeFailed reports whether the last connection to an incarnation's client listener has failed.
-func (fleet *Fleet) HasProbeFailed(incarnation model.IncarnationID) bool {
+// IsListenerUnreached reports whether an incarnation fails the condition of ReasonListenerUnreached.
+func (fleet *Fleet) IsListenerUnreached(incarnation model.IncarnationID, now time.Time) bool {
 	fleet.mutex.RLock()
 	defer fleet.mutex.RUnlock()
 	observed := fleet.incarnations[incarnation]
-	return observed != nil && observed.hasProbeFailed
+	return observed != nil && now.Sub(observed.ReachedAt) > maxProbeAge
 }
 
 // ListGateways returns every registered incarnation without a stored verdict.
@@ -239,7 +238,7 @@ func (fleet *Fleet) probeListener(ctx context.Context, dial DialFunc, observed *
 	}
 	fleet.mutex.Lock()
 	defer fleet.mutex.Unlock()
-	observed.isProbing, observed.hasProbeFailed = false, err != nil
+	observed.isProbing = false
 	// A timeout may be one lost SYN, so it only lets the last success age. A refusal is certain.
 	if err == nil {
 		observed.ReachedAt = startTime

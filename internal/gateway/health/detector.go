@@ -104,16 +104,19 @@ func (count *persistence) addSample(hasSymptom bool) bool {
 
 // Detector holds the state of one gateway. The zero value is that of a healthy one.
 type Detector struct {
-	reason                       Reason
-	symptomCount, unreachedCount persistence
-	lastSymptom, recoveredAt     time.Duration
-	holdTime                     time.Duration
+	reason                                   Reason
+	symptomCount, unreachedCount, aloneCount persistence
+	lastSymptom, recoveredAt                 time.Duration
+	holdTime                                 time.Duration
 	// healthyTraffic is a moving average of Sample.Traffic while there is no symptom.
 	healthyTraffic int
 	arrivalCount   uint64
 	// exemptUntil is the time before which a new symptom counts as having arrived with the sessions.
 	exemptUntil time.Duration
 }
+
+// HasSymptom reports whether the gateway may be about to become degraded.
+func (detector *Detector) HasSymptom() bool { return detector.symptomCount > 1 }
 
 // Update takes the measurements at the monotonic time now.
 func (detector *Detector) Update(input Input, now time.Duration) Status {
@@ -137,14 +140,14 @@ func (detector *Detector) Update(input Input, now time.Duration) Status {
 	if isTenantLoad {
 		symptom = ""
 	}
-	isLasting := detector.symptomCount.addSample(symptom != "")
+	isLasting, isAlone := detector.symptomCount.addSample(symptom != ""), detector.aloneCount.addSample(len(healthy) == 0)
 	switch {
 	case isLasting && detector.reason == "":
 		detector.startHold(symptom, now)
 	case isLasting:
 		detector.lastSymptom = now
 	// Without another gateway for them, the sessions of a drain must be able to come here.
-	case detector.reason != "" && (now-detector.lastSymptom >= detector.holdTime || len(healthy) == 0 && len(input.Peers) > 0):
+	case detector.reason != "" && (now-detector.lastSymptom >= detector.holdTime || isAlone):
 		detector.reason, detector.recoveredAt = "", now
 	}
 	hasUnreachableHosts := input.hasMajority(func(peer Sample) bool { return input.SilentHostCount-peer.SilentHostCount >= minUnreachableCount })
@@ -172,7 +175,8 @@ func findSymptom(input Input) Reason {
 		return ReasonHostsUnreachable
 	case input.hasMajority(func(peer Sample) bool { return isLossier(input.UnderlayLossPercent, peer.UnderlayLossPercent) }):
 		return ReasonUnderlayLoss
-	case input.hasMajority(func(peer Sample) bool { return input.LacksClients && !peer.LacksClients }):
+	// Random loss also fails a series of the brokers' connections now and then.
+	case input.UnderlayLossPercent < minLossPercent && input.hasMajority(func(peer Sample) bool { return input.LacksClients && !peer.LacksClients }):
 		return ReasonClientsUnreachable
 	case input.hasMajority(func(peer Sample) bool { return isLossier(input.ClientLossPercent, peer.ClientLossPercent) }):
 		return ReasonClientLoss

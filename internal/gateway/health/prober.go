@@ -1,7 +1,7 @@
 package health
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/ovgate/ovgate/internal/model"
@@ -14,9 +14,8 @@ const (
 	burstTime     = 3 * time.Second
 	// probeTimeout makes a long queue count as loss.
 	probeTimeout = 500 * time.Millisecond
-	// lossWindow is the period whose probes give the loss. Fewer than minProbeCount are too few to tell 5% from 20%.
-	lossWindow    = time.Second
-	minProbeCount = 40
+	// lossWindow is the period whose probes give the loss.
+	lossWindow = time.Second
 )
 
 type probe struct {
@@ -29,14 +28,21 @@ type probe struct {
 // It is not safe for concurrent use.
 type Prober struct {
 	// probes is in the order of sending. The last one has lastNonce, and the first reviewedCount have passed their timeout.
-	probes        []probe
-	lastNonce     uint64
-	reviewedCount int
-	burstUntil    time.Duration
+	probes                []probe
+	lastNonce             uint64
+	reviewedCount         int
+	lastRound, burstUntil time.Duration
 }
 
 // StartRound returns the number of probes to send now.
 func (prober *Prober) StartRound(now time.Duration) int {
+	// A process that has not run has not read its answers either, which says nothing about the network.
+	if now-prober.lastRound > probeTimeout/2 {
+		for index := prober.reviewedCount; index < len(prober.probes); index++ {
+			prober.probes[index].isAnswered = true
+		}
+	}
+	prober.lastRound = now
 	for _, sent := range prober.probes[prober.reviewedCount:] {
 		if now-sent.sentAt < probeTimeout {
 			break
@@ -73,7 +79,7 @@ func (prober *Prober) RecordAnswer(sender model.IncarnationID, nonce uint64, now
 	}
 }
 
-// GetLossPercent leaves out the target with the most losses, whose own fault they may be. It is 0 without enough probes.
+// GetLossPercent leaves out the target with the most losses, whose own fault they may be.
 func (prober *Prober) GetLossPercent() int {
 	counts := map[model.IncarnationID]LossCount{}
 	for _, sent := range prober.probes[:prober.reviewedCount] {
@@ -86,12 +92,12 @@ func (prober *Prober) GetLossPercent() int {
 	var total, worst LossCount
 	for _, count := range counts {
 		total.Add(count)
-		if slices.Compare([]int{count.LostCount, -count.SentCount}, []int{worst.LostCount, -worst.SentCount}) > 0 {
+		if cmp.Or(count.LostCount-worst.LostCount, worst.SentCount-count.SentCount) > 0 {
 			worst = count
 		}
 	}
 	total.Add(LossCount{-worst.SentCount, -worst.LostCount})
-	if total.SentCount < minProbeCount {
+	if total.SentCount == 0 {
 		return 0
 	}
 	return total.getPercent()

@@ -19,6 +19,7 @@ type sampledSocket struct {
 	session                                   *relay
 	descriptor                                int
 	sentCount, retransmitCount, receivedCount uint32
+	isUnanswered                              bool
 }
 
 func readSampledSocket(s *relay) (socket sampledSocket, isOpen bool) {
@@ -29,12 +30,19 @@ func readSampledSocket(s *relay) (socket sampledSocket, isOpen bool) {
 	if err != nil {
 		return socket, false
 	}
-	return sampledSocket{s, s.client.Descriptor(), info.Data_segs_out, info.Total_retrans, info.Segs_in}, true
+	return sampledSocket{s, s.client.Descriptor(), info.Data_segs_out, info.Total_retrans, info.Segs_in, info.Retransmits > 0}, true
 }
 
-// SampleClients adds the data segments that the sockets of sample have sent to each tenant's count, and
-// replaces them with up to size others. It reports whether any of them has received a segment.
-func (loop *Loop) SampleClients(sample *ClientSample, size int, tenants map[string]health.LossCount) (hasInput bool) {
+// ClientActivity describes the sampled sockets of all loops in one interval.
+type ClientActivity struct {
+	// Tenants holds the data segments to each tenant's clients.
+	Tenants map[string]health.LossCount
+	// HasInput is set if a socket has received a segment, and HasSilentClient if a session waits for its client.
+	HasInput, HasSilentClient bool
+}
+
+// SampleClients adds the sockets of sample to activity, and replaces them with up to size others.
+func (loop *Loop) SampleClients(sample *ClientSample, size int, activity *ClientActivity) {
 	loop.runTaskAndWait(func() {
 		for _, before := range sample.sockets {
 			// A session that has reattached has another socket, possibly with the same descriptor.
@@ -43,10 +51,11 @@ func (loop *Loop) SampleClients(sample *ClientSample, size int, tenants map[stri
 			if !isOpen || after.descriptor != before.descriptor || retransmitCount < 0 || sentCount < retransmitCount {
 				continue
 			}
-			hasInput = hasInput || after.receivedCount != before.receivedCount
-			count := tenants[before.session.request.Tenant]
+			activity.HasInput = activity.HasInput || after.receivedCount != before.receivedCount
+			activity.HasSilentClient = activity.HasSilentClient || after.isUnanswered
+			count := activity.Tenants[before.session.request.Tenant]
 			count.Add(health.LossCount{SentCount: sentCount, LostCount: retransmitCount})
-			tenants[before.session.request.Tenant] = count
+			activity.Tenants[before.session.request.Tenant] = count
 		}
 		clear(sample.sockets)
 		sample.sockets = sample.sockets[:0]
@@ -55,6 +64,7 @@ func (loop *Loop) SampleClients(sample *ClientSample, size int, tenants map[stri
 			if candidateCount++; candidateCount > sampleCandidateCount || len(sample.sockets) == size {
 				return
 			}
+			activity.HasSilentClient = activity.HasSilentClient || s.machine.IsDetached()
 			if sampleSizes[s.request.Tenant] == maxTenantSampleSize {
 				continue
 			}
@@ -64,5 +74,4 @@ func (loop *Loop) SampleClients(sample *ClientSample, size int, tenants map[stri
 			}
 		}
 	})
-	return hasInput
 }
