@@ -20,7 +20,7 @@ import (
 const (
 	// maxPeerHealthAge allows for five lost heartbeats.
 	maxPeerHealthAge = 1500 * time.Millisecond
-	// minProbeTargetCount leaves two targets beside the worst one. Other nodes stand in for missing hosts.
+	// minProbeTargetCount leaves two targets beside the worst one. Other nodes stand in if fewer hosts are registered.
 	minProbeTargetCount = 3
 	// clientSampleSize is the number of client sockets that a gateway reads in one health.Interval.
 	clientSampleSize = 256
@@ -167,17 +167,15 @@ func (monitor *healthMonitor) measureUnderlay(input *health.Input) {
 	var targets []*mesh.Peer
 	targets, input.HostCount = monitor.mesh.ListAnsweringHosts()
 	input.SilentHostCount = input.HostCount - len(targets)
-	if len(targets) < minProbeTargetCount {
+	if input.HostCount < minProbeTargetCount {
 		others := slices.DeleteFunc(monitor.mesh.ListPeers(ovgatev1.Role_ROLE_CONTROL, ovgatev1.Role_ROLE_GATEWAY), func(peer *mesh.Peer) bool { return !monitor.mesh.IsHeard(peer) })
-		targets = append(targets, others[:min(len(others), minProbeTargetCount-len(targets))]...)
+		targets = append(targets, others[:min(len(others), minProbeTargetCount-input.HostCount)]...)
 	}
 	state := &monitor.degradation
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	state.targets, input.UnderlayLossPercent = targets, state.prober.GetLossPercent()
-	if slices.ContainsFunc(input.Peers, health.Peer.NeedsComparison) {
-		state.prober.StartBurst(monitor.getTime())
-	}
+	state.prober.ReviewPeers(input.Peers, monitor.getTime())
 }
 
 // listPeerHealth returns one incarnation of each other node, since those of a node share its link.

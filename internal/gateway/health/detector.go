@@ -65,11 +65,6 @@ type Peer struct {
 	IsDegraded bool
 }
 
-// NeedsComparison reports whether the peer may be about to become degraded by its loss.
-func (peer Peer) NeedsComparison() bool {
-	return !peer.IsDegraded && peer.UnderlayLossPercent >= minLossPercent
-}
-
 // Input is what a gateway knows at one time.
 type Input struct {
 	Sample
@@ -165,9 +160,6 @@ func (detector *Detector) startHold(reason Reason, now time.Duration) {
 
 // findSymptom returns the first respect in which the gateway is far worse than its peers.
 func findSymptom(input Input) Reason {
-	isLossier := func(percent, peerPercent int) bool {
-		return percent >= max(minLossPercent, contrastFactor*peerPercent)
-	}
 	switch {
 	case input.hasMajority(func(peer Sample) bool {
 		return input.SilentHostCount-peer.SilentHostCount >= max(minUnreachableCount, input.HostCount/unreachableDivisor, peer.SilentHostCount/2)
@@ -184,12 +176,18 @@ func findSymptom(input Input) Reason {
 	return ""
 }
 
+func isLossier(percent, peerPercent int) bool {
+	return percent >= max(minLossPercent, contrastFactor*peerPercent)
+}
+
 // hasMajority reports whether at least half of all gateway nodes, which include the local one, are
-// not degraded and satisfy isBetter. So no more than half of a fleet become degraded in turn.
+// healthy and satisfy isBetter. So no more than half of a fleet become degraded in turn. While the
+// hosts are overloaded, some gateways have loss and others silent hosts, and neither kind is healthy.
 func (input *Input) hasMajority(isBetter func(peer Sample) bool) bool {
 	count := 0
 	for _, peer := range input.Peers {
-		if !peer.IsDegraded && isBetter(peer.Sample) {
+		isHealthy := !peer.IsDegraded && peer.UnderlayLossPercent < minLossPercent && peer.SilentHostCount < input.SilentHostCount+minUnreachableCount
+		if isHealthy && isBetter(peer.Sample) {
 			count++
 		}
 	}

@@ -56,6 +56,8 @@ func TestDecision(t *testing.T) {
 		"one more than the peers":   {input: Input{Sample: Sample{SilentHostCount: 34}, Peers: newPeers(3, Sample{SilentHostCount: 33})}},
 		"a few unreachable hosts":   {input: Input{Sample: Sample{SilentHostCount: 3}, Peers: healthyInput.Peers}, expected: Status{HasUnreachableHosts: true}},
 		"half of the hosts":         {input: Input{Sample: Sample{SilentHostCount: 50}, Peers: healthyInput.Peers}, expected: Status{ReasonHostsUnreachable, true}},
+		"peers have loss instead":   {input: Input{Sample: Sample{SilentHostCount: 50}, Peers: newPeers(3, lossySample)}},
+		"peers lack hosts instead":  {input: Input{Sample: lossySample, Peers: newPeers(3, Sample{SilentHostCount: 50})}},
 		"client loss":               {input: Input{Sample: Sample{ClientLossPercent: 20}, Peers: newPeers(3, Sample{ClientLossPercent: 2})}, expected: Status{Reason: ReasonClientLoss}},
 		"client loss of the fleet":  {input: Input{Sample: Sample{ClientLossPercent: 20}, Peers: newPeers(3, Sample{ClientLossPercent: 15})}},
 		"no clients":                {input: Input{Sample: Sample{LacksClients: true}, Peers: healthyInput.Peers}, expected: Status{Reason: ReasonClientsUnreachable}},
@@ -154,9 +156,7 @@ func simulateLoss(seed uint64, duration time.Duration, lossRates [][]float64) []
 				continue
 			}
 			input := Input{Sample: Sample{UnderlayLossPercent: prober.GetLossPercent()}, Peers: slices.Delete(slices.Clone(stated), index, index+1)}
-			if slices.ContainsFunc(input.Peers, Peer.NeedsComparison) {
-				prober.StartBurst(now)
-			}
+			prober.ReviewPeers(input.Peers, now)
 			stated[index] = Peer{input.Sample, detectors[index].Update(input, now).Reason != ""}
 			if stated[index].IsDegraded && degradedAt[index] == 0 {
 				degradedAt[index] = now
@@ -179,8 +179,10 @@ func TestRandomLossOfOneGatewayIsFoundInTime(t *testing.T) {
 
 func TestSharedRandomLossDegradesNoGateway(t *testing.T) {
 	for seed, rates := range [][]float64{{0.02, 0.02, 0.02}, {0.05, 0.05, 0.05}, {0.1, 0.1, 0.1}, {0.36, 0.36, 0.36}, {1, 0.3, 0}} {
-		if times := simulateLoss(uint64(seed), time.Hour, [][]float64{rates, rates}); slices.Max(times) != 0 {
-			t.Errorf("loss %v: the gateways are degraded at %v, expected never", rates, times)
+		for _, gatewayCount := range []int{2, 6} {
+			if times := simulateLoss(uint64(seed), time.Hour, slices.Repeat([][]float64{rates}, gatewayCount)); slices.Max(times) != 0 {
+				t.Errorf("loss %v: the gateways are degraded at %v, expected never", rates, times)
+			}
 		}
 	}
 	if times := simulateLoss(0, time.Minute, [][]float64{{1, 0, 0}, {0, 0, 0}}); slices.Max(times) != 0 {

@@ -9,9 +9,10 @@ import (
 
 const (
 	// ProbeInterval separates the rounds of probes. A round has one probe, and burstSize for burstTime after a loss.
-	ProbeInterval = 100 * time.Millisecond
-	burstSize     = 10
-	burstTime     = 3 * time.Second
+	ProbeInterval   = 100 * time.Millisecond
+	burstSize       = 10
+	sharedBurstSize = 4
+	burstTime       = 3 * time.Second
 	// probeTimeout makes a long queue count as loss.
 	probeTimeout = 500 * time.Millisecond
 	// lossWindow is the period whose probes give the loss.
@@ -32,6 +33,7 @@ type Prober struct {
 	lastNonce             uint64
 	reviewedCount         int
 	lastRound, burstUntil time.Duration
+	isLossShared          bool
 }
 
 // StartRound returns the number of probes to send now.
@@ -48,20 +50,35 @@ func (prober *Prober) StartRound(now time.Duration) int {
 			break
 		}
 		if prober.reviewedCount++; !sent.isAnswered {
-			prober.StartBurst(now)
+			prober.burstUntil = now + burstTime
 		}
 	}
 	for prober.reviewedCount > 0 && now-prober.probes[0].sentAt >= probeTimeout+lossWindow {
 		prober.probes, prober.reviewedCount = prober.probes[1:], prober.reviewedCount-1
 	}
-	if now < prober.burstUntil {
-		return burstSize
+	switch {
+	case now >= prober.burstUntil:
+		return 1
+	case prober.isLossShared:
+		return sharedBurstSize
 	}
-	return 1
+	return burstSize
 }
 
-// StartBurst raises the rate of probes. A peer that has loss needs an exact value to compare with.
-func (prober *Prober) StartBurst(now time.Duration) { prober.burstUntil = now + burstTime }
+// ReviewPeers starts a burst for a peer that has loss, and so needs an exact value to compare with. If most
+// of several peers have loss, no comparison can succeed, and the bursts are smaller, since the hosts may be overloaded.
+func (prober *Prober) ReviewPeers(peers []Peer, now time.Duration) {
+	lossyCount := 0
+	for _, peer := range peers {
+		if !peer.IsDegraded && peer.UnderlayLossPercent >= minLossPercent {
+			lossyCount++
+		}
+	}
+	if lossyCount > 0 {
+		prober.burstUntil = now + burstTime
+	}
+	prober.isLossShared = lossyCount > 2 && 2*lossyCount > len(peers)
+}
 
 // AddProbe returns the nonce for a probe to target, which is never 0.
 func (prober *Prober) AddProbe(target model.IncarnationID, now time.Duration) uint64 {
