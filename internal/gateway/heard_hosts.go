@@ -12,6 +12,13 @@ import (
 // maxHostChangeCount is the number of changes by which a control node may be behind before it gets all names again.
 const maxHostChangeCount = 1024
 
+// Changes of the heard hosts cause hostReportBurst reports at once, and then hostReportRate a second. Others wait for the
+// periodic report. In an overload, some host changes all the time.
+const (
+	hostReportRate  = 1
+	hostReportBurst = 8
+)
+
 // heardHosts is an immutable version of the set of hosts that answer heartbeats.
 type heardHosts struct {
 	// version grows by one for each name that is added or removed.
@@ -83,7 +90,9 @@ func (inc *incarnation) refreshHeardHosts() {
 	}
 	if len(answeringChanges) > 0 {
 		inc.peers.heardHosts.Store(reported.toggleNames(answeringChanges))
-		inc.reporter.Trigger()
+		if inc.peers.hostReports.Allow() {
+			inc.reporter.Trigger()
+		}
 	}
 	if len(heardChanges) > 0 {
 		inc.peers.locatorHosts = toggleNames(inc.peers.locatorHosts, heardChanges)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/mesh"
 	"github.com/ovgate/ovgate/internal/cluster/pki"
@@ -32,6 +34,7 @@ type witnessFrame struct {
 // peerViews holds immutable summaries of the mesh for the loops and the reports.
 type peerViews struct {
 	heardHosts        atomic.Pointer[heardHosts]
+	hostReports       *rate.Limiter
 	witnesses         atomic.Pointer[witnessFrame]
 	conflictWitnesses conflictWitnesses
 	// changed asks for a refresh before the next periodic one.
@@ -44,6 +47,7 @@ type peerViews struct {
 
 func (views *peerViews) initialize() {
 	views.heardHosts.Store(&heardHosts{version: 1, names: map[string]bool{}})
+	views.hostReports = rate.NewLimiter(hostReportRate, hostReportBurst)
 	views.locatorHosts = map[string]bool{}
 	views.witnesses.Store(&witnessFrame{})
 	views.changed = wait.NewSignal()

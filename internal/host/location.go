@@ -60,7 +60,7 @@ func (agent *Agent) runAnnouncer(ctx context.Context) {
 func (agent *Agent) handleGatewayHeartbeat(gateway *mesh.Peer, message *ovgatev1.FeedStatus) {
 	status := placement.OlderGatewayStatus
 	if message != nil {
-		status = placement.GatewayStatus{HasCurrentFeed: message.Current, FeedTime: agent.mesh.GetFeedTime(message), RepeatLimit: int(message.RepeatLimit)}
+		status = placement.GatewayStatus{HasCurrentFeed: message.Current, FeedTime: agent.mesh.GetFeedTime(message), RepeatLimit: int(message.RepeatLimit), IsHostLate: message.HostLate}
 	}
 	agent.updateTable(func(now time.Time) { agent.table.HandleHeartbeat(now, gateway.Incarnation, status) })
 }

@@ -1037,7 +1037,9 @@ type FeedStatus struct {
 	// The gateway has every change that the directory had when the host's clock_ns had this value. 0 states nothing.
 	HostClockNs uint64 `protobuf:"varint,2,opt,name=host_clock_ns,json=hostClockNs,proto3" json:"host_clock_ns,omitempty"`
 	// The number of other locations that the host may repeat in answer to this heartbeat.
-	RepeatLimit   uint32 `protobuf:"varint,3,opt,name=repeat_limit,json=repeatLimit,proto3" json:"repeat_limit,omitempty"`
+	RepeatLimit uint32 `protobuf:"varint,3,opt,name=repeat_limit,json=repeatLimit,proto3" json:"repeat_limit,omitempty"`
+	// The host's answers are late, so it should repeat only the locations of the gateway's sessions.
+	HostLate      bool `protobuf:"varint,280,opt,name=host_late,json=hostLate,proto3" json:"host_late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1091,6 +1093,13 @@ func (x *FeedStatus) GetRepeatLimit() uint32 {
 		return x.RepeatLimit
 	}
 	return 0
+}
+
+func (x *FeedStatus) GetHostLate() bool {
+	if x != nil {
+		return x.HostLate
+	}
+	return false
 }
 
 // Challenge proves that an incarnation runs now, which a Hello cannot, since it may be a replay.
@@ -2969,12 +2978,13 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\rlacks_clients\x18\x04 \x01(\bR\flacksClients\x12\x18\n" +
 	"\atraffic\x18\x05 \x01(\x04R\atraffic\x12\x1a\n" +
 	"\bdegraded\x18\x06 \x01(\bR\bdegraded\x12\x1a\n" +
-	"\bdraining\x18\a \x01(\bR\bdraining\"m\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\"\x8b\x01\n" +
 	"\n" +
 	"FeedStatus\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\"\n" +
 	"\rhost_clock_ns\x18\x02 \x01(\x04R\vhostClockNs\x12!\n" +
-	"\frepeat_limit\x18\x03 \x01(\rR\vrepeatLimit\"5\n" +
+	"\frepeat_limit\x18\x03 \x01(\rR\vrepeatLimit\x12\x1c\n" +
+	"\thost_late\x18\x98\x02 \x01(\bR\bhostLate\"5\n" +
 	"\tChallenge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\"\x11\n" +

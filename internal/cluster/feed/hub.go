@@ -11,12 +11,17 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 const (
+	// After changeResponseBurst responses, a stream gets changeResponseRate a second, each with all changes since the last.
+	// In a migration storm, one for each change would wake every gateway hundreds of times a second.
+	changeResponseRate  = 20
+	changeResponseBurst = 100
 	// maxResponseRecordCount keeps a response near 100 KiB, so that encoding overlaps decoding.
 	maxResponseRecordCount = 1024
 	// maxResponseBucketCount does the same for the digests of 400,000 VMs.
@@ -223,6 +228,7 @@ func (hub *Hub) Serve(ctx context.Context, role ovgatev1.Role, quorum Quorum, st
 	}()
 
 	var sentMark *ovgatev1.Signed
+	changeLimiter := rate.NewLimiter(changeResponseRate, changeResponseBurst)
 	for isSnapshot, open := true, true; open; isSnapshot = false {
 		last := &ovgatev1.FeedResponse{SnapshotComplete: isSnapshot, IsResumed: isSnapshot && isResumed}
 		if request != nil {
@@ -247,6 +253,9 @@ func (hub *Hub) Serve(ctx context.Context, role ovgatev1.Role, quorum Quorum, st
 		case request, open = <-requests:
 		case <-member.wake:
 			request = nil
+			if !wait.Sleep(ctx, changeLimiter.Reserve().Delay()) {
+				return ctx.Err()
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -24,7 +24,7 @@ const (
 	// controlCheckPeriod is the number of checks of data ports between two of the control port,
 	// unless that is suspect.
 	controlCheckPeriod = 8
-	// A host that answers no request of a check within lateThreshold is short of CPU time, or its path is. Only one in
+	// A host with a round trip of lateThreshold is short of CPU time, or its path is congested. Only one in
 	// lateWorkPeriod of its checks asks for optional work, so that it catches up and yet the work ends.
 	lateThreshold  = PeerInterval
 	lateWorkPeriod = 8
@@ -55,7 +55,7 @@ type coverage struct {
 	dataCheckCount int
 	// These are running times. validUntil is HeardThreshold after the last complete check.
 	lastAnswer, validUntil time.Duration
-	// isLate is set if the first answer to the last answered check took lateThreshold.
+	// isLate is set if the last answered check of a data port has had a round trip of lateThreshold.
 	isLate bool
 }
 
@@ -113,7 +113,7 @@ func (monitor *Monitor) appendHostHeartbeats(actions []Action, running, wallTime
 			actions = append(actions, newCheckRequest(host, state.port))
 		}
 		interval := HostInterval
-		if needsRepeat(host, running) {
+		if !state.isLate && needsRepeat(host, running) {
 			interval = PeerInterval
 		}
 		switch {
@@ -139,7 +139,11 @@ func (monitor *Monitor) RecordHeartbeatAnswer(id model.IncarnationID, port PortI
 		return nil
 	}
 	if !state.hasAnswer {
-		state.hasAnswer, state.isLate = true, running-state.startTime >= lateThreshold
+		state.hasAnswer = true
+		// A repeat uses the control port, so only the first answer at a data port shows a delay instead of a loss.
+		if state.port != ControlPort {
+			state.isLate = port == state.port && running-state.startTime >= lateThreshold
+		}
 	}
 	if port == ControlPort {
 		state.hasControlAnswer = true

@@ -42,6 +42,8 @@ const (
 	missedHeartbeatThreshold = 2 * PeerInterval
 	// verdictSourceCount is the number of peers that a host asks for the verdict on a silent gateway.
 	verdictSourceCount = 3
+	// maxVerdictSubjectCount bounds the gateways about which a host asks in one tick. To an overloaded host, all are silent.
+	maxVerdictSubjectCount = 4
 )
 
 // ActionKind names what the owner of a Monitor must do.
@@ -121,6 +123,8 @@ type Monitor struct {
 	lastContact        time.Duration // running time
 	contactVersion     uint64
 	changedHosts       map[string]bool
+	// subjectIndex rotates a host's verdict queries.
+	subjectIndex int
 }
 
 // NewMonitor returns the Monitor of the incarnation self.
@@ -289,6 +293,7 @@ func (monitor *Monitor) Tick(actions []Action, now, wallTime time.Duration) []Ac
 }
 
 func (monitor *Monitor) tickHost(actions []Action, running time.Duration) []Action {
+	var subjects []model.IncarnationID
 	for _, other := range monitor.observers {
 		if other.Role != ovgatev1.Role_ROLE_GATEWAY {
 			continue
@@ -298,8 +303,12 @@ func (monitor *Monitor) tickHost(actions []Action, running time.Duration) []Acti
 			actions = append(actions, Action{Kind: SendHeartbeatRequest, To: other.ID})
 		}
 		if !other.hasSpoken || silence >= SilenceThreshold {
-			actions = monitor.appendQueries(actions, SendVerdictQuery, other.ID, monitor.observers, verdictSourceCount)
+			subjects = append(subjects, other.ID)
 		}
+	}
+	for range min(len(subjects), maxVerdictSubjectCount) {
+		monitor.subjectIndex++
+		actions = monitor.appendQueries(actions, SendVerdictQuery, subjects[monitor.subjectIndex%len(subjects)], monitor.observers, verdictSourceCount)
 	}
 	return actions
 }

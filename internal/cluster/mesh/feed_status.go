@@ -35,7 +35,7 @@ func (mesh *Mesh) fillFeedStatus(heartbeat *ovgatev1.Heartbeat, host *Peer, spar
 	status.Current = !hasSnapshot || lag <= maxCurrentFeedLag
 	// The rounding is random, since a fleet may have more hosts than repeats.
 	status.RepeatLimit = uint32((fleetRepeatRate + rand.IntN(hostCount)) / hostCount)
-	if sparesHost {
+	if status.HostLate = sparesHost; sparesHost {
 		// An overload delays the directory too. The locations for every gateway would then multiply the host's load.
 		status.Current, status.RepeatLimit = true, 0
 	}

@@ -48,7 +48,7 @@ func TestFeedTimeIsNeverLaterThanTheGatewaysFeed(t *testing.T) {
 	host.callbacks.GatewayHeartbeat = func(_ *Peer, received *ovgatev1.FeedStatus) { status = received }
 	exchangeHeartbeats := func() {
 		peer, request := gateway.GetHost("h"), gateway.newHeartbeat(true)
-		gateway.fillFeedStatus(request.GetHeartbeat(), peer)
+		gateway.fillFeedStatus(request.GetHeartbeat(), peer, false)
 		gateway.Send(peer, request)
 		network.deliverAll()
 	}

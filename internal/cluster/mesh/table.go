@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ type peerTable struct {
 	byEndpoint    map[netip.AddrPort]*Peer
 	byIngress     map[netip.Addr]*Peer
 	byRole        map[ovgatev1.Role][]*Peer
+	// gatewaysByPayload has the signed bytes as key. Each handoff repeats the registrations of all gateways.
+	gatewaysByPayload map[string]*Peer
 	// version changes with the set of peers.
 	version uint64
 	// former holds removed gateways and control nodes, the latest first.
@@ -35,6 +38,8 @@ func newPeerTable() peerTable {
 		byEndpoint:    map[netip.AddrPort]*Peer{},
 		byIngress:     map[netip.Addr]*Peer{},
 		byRole:        map[ovgatev1.Role][]*Peer{},
+
+		gatewaysByPayload: map[string]*Peer{},
 	}
 }
 
@@ -68,6 +73,8 @@ func (mesh *Mesh) insertLocked(peer *Peer) {
 	mesh.peers.byRole[peer.Role] = append(mesh.peers.byRole[peer.Role], peer)
 	if peer.Role != ovgatev1.Role_ROLE_GATEWAY {
 		mesh.peers.byName[peer.getNodeIdentity()] = peer
+	} else {
+		mesh.peers.gatewaysByPayload[string(peer.GetSigned().Payload)] = peer
 	}
 	mesh.claimAddressesLocked(peer)
 }
@@ -76,6 +83,7 @@ func (table *peerTable) remove(peer *Peer) {
 	table.version++
 	table.byRole[peer.Role] = slices.DeleteFunc(table.byRole[peer.Role], func(other *Peer) bool { return other == peer })
 	delete(table.byIncarnation, peer.Incarnation)
+	maps.DeleteFunc(table.gatewaysByPayload, func(_ string, other *Peer) bool { return other == peer })
 	delete(table.byName, peer.getNodeIdentity())
 	if table.byEndpoint[peer.Endpoint] == peer {
 		delete(table.byEndpoint, peer.Endpoint)
@@ -95,6 +103,9 @@ func (mesh *Mesh) AddRegistration(signed *ovgatev1.Signed) (*Peer, error) {
 // addRegistration takes the source of the Hello that carried signed, if there was one. The result
 // for a Hello may be a candidate.
 func (mesh *Mesh) addRegistration(signed *ovgatev1.Signed, source netip.AddrPort) (*Peer, error) {
+	if known := mesh.getGatewayByPayload(signed.GetPayload()); known != nil {
+		return known, mesh.replaceSignature(&known.signed, signed)
+	}
 	unverified := &ovgatev1.Registration{}
 	if err := proto.Unmarshal(signed.GetPayload(), unverified); err != nil {
 		return nil, fmt.Errorf("decode registration: %w", err)
@@ -120,6 +131,12 @@ func (mesh *Mesh) addRegistration(signed *ovgatev1.Signed, source netip.AddrPort
 		mesh.callbacks.PeerAdded(peer)
 	}
 	return peer, nil
+}
+
+func (mesh *Mesh) getGatewayByPayload(payload []byte) *Peer {
+	mesh.mutex.RLock()
+	defer mesh.mutex.RUnlock()
+	return mesh.peers.gatewaysByPayload[string(payload)]
 }
 
 func (mesh *Mesh) insertPeer(peer *Peer, isFromPeer bool) (current *Peer, isNew bool) {

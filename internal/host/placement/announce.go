@@ -75,6 +75,7 @@ func (table *Table) setLocation(now time.Time, record *record, role Role, epoch 
 	table.records[record.id] = record
 	table.unreported[record.id] = record
 	table.issuedCount++
+	table.issuedVMs = append(table.issuedVMs, record.id)
 }
 
 // startAnnouncing awaits all gateways, and sends the location to those that need it at once.
@@ -216,6 +217,12 @@ func (table *Table) RepeatReports() {
 
 // GetIssuedCount returns the number of locations that the Table has issued. When it changes, there is a new report.
 func (table *Table) GetIssuedCount() uint64 { return table.issuedCount }
+
+// TakeIssuedVMs returns and clears the VMs for which the Table has issued a location since the last call.
+func (table *Table) TakeIssuedVMs() (ids []model.VMID) {
+	ids, table.issuedVMs = table.issuedVMs, nil
+	return ids
+}
 
 // sortIDs returns the keys of entries in order, which keeps the Table deterministic.
 func sortIDs(entries map[model.VMID]*record) []model.VMID {

@@ -38,14 +38,17 @@ type GatewayStatus struct {
 	FeedTime time.Time
 	// RepeatLimit is the number of locations that it accepts now for VMs to which it has not subscribed.
 	RepeatLimit int
+	// IsHostLate is set if the gateway gets this host's answers late. The host then reads its acknowledgments late too.
+	IsHostLate bool
 }
 
 // OlderGatewayStatus stands for the heartbeat of a gateway of 19bcf43, which states nothing.
 var OlderGatewayStatus = GatewayStatus{RepeatLimit: maxRepeatCount}
 
 type gatewayState struct {
-	heardAt   time.Time
-	lacksFeed bool
+	heardAt    time.Time
+	lacksFeed  bool
+	isHostLate bool
 	// repeatOffset rotates the repeats, so that locations which the gateway refuses do not displace the others.
 	repeatOffset int
 }
@@ -85,7 +88,7 @@ func (table *Table) listRecipients(now time.Time, record *record) []model.Incarn
 func (table *Table) listRepeatRecipients(now time.Time, record *record) []model.IncarnationID {
 	holders := table.listChainHolders(record.id)
 	return slices.DeleteFunc(slices.Clone(record.awaited), func(gateway model.IncarnationID) bool {
-		return !record.subscribers[gateway] && (!slices.Contains(holders, gateway) || !table.isHeard(now, gateway))
+		return !record.subscribers[gateway] && (!slices.Contains(holders, gateway) || !table.isHeard(now, gateway) || table.gatewayStates[gateway].isHostLate)
 	})
 }
 
@@ -115,7 +118,7 @@ func (table *Table) HandleHeartbeat(now time.Time, gateway model.IncarnationID, 
 	if state == nil {
 		return
 	}
-	state.heardAt, state.lacksFeed = now, !status.HasCurrentFeed
+	state.heardAt, state.lacksFeed, state.isHostLate = now, !status.HasCurrentFeed, status.IsHostLate
 	var subscribed, others []*record
 	for _, record := range table.announcing {
 		isRecorded, age := !record.recordedAt.IsZero(), now.Sub(record.announcedAt)

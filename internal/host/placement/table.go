@@ -132,6 +132,8 @@ type Table struct {
 	unreported    map[model.VMID]*record
 	outbox        []Update
 	issuedCount   uint64
+	// issuedVMs holds the VM of each location since the last TakeIssuedVMs.
+	issuedVMs []model.VMID
 }
 
 // Transfer is what an offer or a handoff says about the VM's ownership.
