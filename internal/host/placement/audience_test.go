@@ -190,3 +190,20 @@ func TestResumeNotifiesEveryGatewayOnlyIfTheSourceLacksSubscribers(t *testing.T)
 		}
 	}
 }
+
+func TestLateHostRepeatsOnlyToSubscribers(t *testing.T) {
+	const holder, subscriber = 1, 2
+	table := NewTable(newTestHost(0), skipSignature)
+	requireResult(t, table.Attach(startTime, testVM, 0), nil)
+	for _, gateway := range []model.IncarnationID{holder, subscriber} {
+		table.AddGateway(startTime, gateway)
+		table.HandleHeartbeat(startTime, gateway, GatewayStatus{HasCurrentFeed: true, IsHostLate: true})
+	}
+	table.Subscribe(startTime, testVM, subscriber)
+	requireResult(t, table.Pause(startTime, testVM, newTestHost(1), 0), nil)
+	table.TakeUpdates()
+	table.RepeatAnnouncements(startTime.Add(minRepeatInterval))
+	if total, count := len(table.outbox), countUpdates(table, subscriber); count == 0 || count != total {
+		t.Errorf("%d of %d repeats go to the subscriber, expected all", count, total)
+	}
+}
