@@ -98,7 +98,8 @@ func (inc *incarnation) runTransfers(ctx context.Context) {
 		var next <-chan time.Time
 		if inc.planner.hasPlan() {
 			interval := capacityInterval
-			if inc.findOldNodes() == "" {
+			// The plan of a degraded gateway can outlast its sessions by days.
+			if inc.gate.getStatus().sessionCount > 0 && inc.findOldNodes() == "" {
 				if time.Since(queriedAt) >= capacityInterval {
 					queriedAt = time.Now()
 					inc.queryCapacities()

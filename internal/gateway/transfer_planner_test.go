@@ -89,3 +89,17 @@ func TestFailedAttemptsKeepTheSessionsWaitingForTheirRetries(t *testing.T) {
 	expectTransferring(45*time.Second, true)
 	expectTransferring(time.Minute, false)
 }
+
+func TestUrgentPlanIgnoresTheWindow(t *testing.T) {
+	for isUrgent, expected := range map[bool]int{false: minTransferWindow, true: maxTransferWindow} {
+		planner := newTransferPlanner()
+		planner.setPlan("test", transferPlan{isUrgent: isUrgent}, 0)
+		planner.applyCapacity(1, &ovgatev1.TransferCapacity{FreeSessionCount: 10000}, 0)
+		for range 5000 {
+			planner.selectSuccessor("a", 5000, 0)
+		}
+		if planner.pendingCount != expected {
+			t.Errorf("isUrgent %t: %d transfers are pending, expected %d", isUrgent, planner.pendingCount, expected)
+		}
+	}
+}

@@ -32,3 +32,15 @@ func TestHostChangesApplyOnlyToVersionsThatTheyCover(t *testing.T) {
 		}
 	}
 }
+
+func TestDegradedGatewayIsOfferedOnlyWithoutAnother(t *testing.T) {
+	f := newFixture(t, 1000)
+	f.addGateway("gateway-1", 2, 1000)
+	f.fleet.incarnations[1].Report.DegradedReason = "underlay_loss"
+	for _, expected := range []uint64{2, 1} {
+		if tickets, _ := f.requestTickets("red", &ovgatev1.IssueTicketsRequest{Target: "web", Port: 22}); len(tickets) != 1 || tickets[0].Incarnation != expected {
+			t.Errorf("the tickets are %v, expected one for incarnation %d", tickets, expected)
+		}
+		clear(f.fleet.incarnations[2].HeardHosts)
+	}
+}

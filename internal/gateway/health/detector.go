@@ -108,6 +108,8 @@ type Detector struct {
 	arrivalCount   uint64
 	// exemptUntil is the time before which a new symptom counts as having arrived with the sessions.
 	exemptUntil time.Duration
+	// arrivalUntil is arrivalTime after the last arrival without a symptom.
+	arrivalUntil time.Duration
 }
 
 // HasSymptom reports whether the gateway may be about to become degraded.
@@ -116,10 +118,13 @@ func (detector *Detector) HasSymptom() bool { return detector.symptomCount > 1 }
 // Update takes the measurements at the monotonic time now.
 func (detector *Detector) Update(input Input, now time.Duration) Status {
 	healthy := slices.DeleteFunc(slices.Clone(input.Peers), func(peer Peer) bool { return peer.IsDegraded })
-	if input.ArrivalCount != detector.arrivalCount && len(healthy) < len(input.Peers) && detector.symptomCount == 0 {
-		detector.exemptUntil = now + arrivalTime
+	if input.ArrivalCount != detector.arrivalCount && detector.symptomCount == 0 {
+		detector.arrivalUntil = now + arrivalTime
 	}
-	detector.arrivalCount = input.ArrivalCount
+	// The sessions can arrive before the heartbeat that states their gateway's degradation.
+	if detector.arrivalCount = input.ArrivalCount; len(healthy) < len(input.Peers) {
+		detector.exemptUntil = max(detector.exemptUntil, detector.arrivalUntil)
+	}
 
 	symptom := findSymptom(input)
 	if symptom == "" {

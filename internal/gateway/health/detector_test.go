@@ -107,6 +107,7 @@ func TestHoldTimeDoublesWithEachRelapse(t *testing.T) {
 
 func TestSymptomThatFollowsTheSessionsMovesThemNoFurther(t *testing.T) {
 	var gateway testGateway
+	gateway.runFor(Interval, Input{ArrivalCount: 100, Peers: healthyInput.Peers})
 	gateway.runFor(Interval, Input{ArrivalCount: 100, Peers: append(newPeers(2, Sample{}), Peer{IsDegraded: true})})
 	lossy, healthy := lossyInput, healthyInput
 	lossy.ArrivalCount, healthy.ArrivalCount = 100, 100
