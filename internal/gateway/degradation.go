@@ -126,10 +126,20 @@ func (monitor *healthMonitor) checkHealth() {
 		LacksClients: input.LacksClients, Traffic: uint64(input.Traffic), Degraded: status.Reason != "", Draining: monitor.gate.getStatus().isDraining(),
 	})
 	monitor.applyStatus(status, input)
+	if now := monitor.getTime(); monitor.hasMovableSessions() && monitor.detector.TakeLinkRelief(input.UnderlayLossPercent, now) {
+		slog.Warn("holding the sessions' data, so that their transfers get through the link", "duration", health.ReliefTime)
+		for _, eventLoop := range monitor.loops {
+			eventLoop.HoldFlows(now + health.ReliefTime)
+		}
+	}
 	if status.Reason == "" && monitor.detector.HasSymptom() {
 		// That opens the transfer streams in both directions, which takes seconds on a lossy link.
 		monitor.queryCapacities()
 	}
+}
+
+func (inc *incarnation) hasMovableSessions() bool {
+	return inc.gate.getStatus().sessionCount > int(inc.counts.Published.Load()+inc.counts.OldClient.Load())
 }
 
 func (monitor *healthMonitor) measureClients(input *health.Input) {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/test/duplex"
 	"github.com/ovgate/ovgate/test/harness"
@@ -143,5 +145,37 @@ func TestOtherFaultsMoveNoSession(t *testing.T) {
 			}
 			duplex.RequireExchange(t, sessions...)
 		})
+	}
+}
+
+// The downloads fill a queue of 0.5 s each way, which no transfer gets through.
+func TestSessionsLeaveALinkThatTheySaturate(t *testing.T) {
+	const packetRate, downloadCount, chunkCount, chunkSize = 500, 20, 32, 64 << 10
+	t.Parallel()
+	bed, dialer, _ := startThreeHostTestbed(t)
+	var sessions []*duplex.Session
+	for range downloadCount {
+		sessions = append(sessions, bed.guest.OpenThrough(dialer, "gateway-0"))
+	}
+	bed.limitPacketRate("gateway-0", packetRate)
+	bed.run("switch", fmt.Sprint("tc qdisc replace dev gateway-0 parent 1:1 pfifo limit ", packetRate/2))
+	bed.run("gateway-0", fmt.Sprint("tc qdisc replace dev eth0 parent 1:1 pfifo limit ", packetRate/2))
+	// On that link, they would take a minute even without loss.
+	var downloads errgroup.Group
+	start := time.Now()
+	for _, session := range sessions {
+		downloads.Go(func() (err error) {
+			for index := 0; index < chunkCount && err == nil; index++ {
+				err = session.Download(chunkSize, 3*duplex.Timeout)
+			}
+			return err
+		})
+	}
+	if err := downloads.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("the downloads took %s", time.Since(start))
+	if bed.readGatewayMetric("gateway-0", `transfers_total{result="committed"}`) == "0" {
+		t.Error("no session has moved")
 	}
 }

@@ -14,7 +14,16 @@ import (
 // Interval separates two calls of Detector.Update.
 const Interval = 500 * time.Millisecond
 
+// ReliefTime is the time for which a gateway holds its sessions' data after Detector.TakeLinkRelief.
+const ReliefTime = 6 * time.Second
+
 const (
+	// No transfer gets through a link with reliefLossPercent. The probes of hosts that have just become
+	// unreachable show such a loss too, for up to reliefDelay after the decision.
+	reliefLossPercent = 60
+	reliefDelay       = 1500 * time.Millisecond
+	reliefInterval    = time.Minute
+
 	// onsetCount samples with a symptom make a gateway degraded. A sample without one cancels one of them.
 	onsetCount = 5
 	// A gateway stays degraded for minHoldTime after its last symptom, since an empty gateway shows few. The time
@@ -103,6 +112,8 @@ type Detector struct {
 	symptomCount, unreachedCount, aloneCount persistence
 	lastSymptom, recoveredAt                 time.Duration
 	holdTime                                 time.Duration
+	// nextRelief is the earliest time at which TakeLinkRelief reports true.
+	nextRelief time.Duration
 	// healthyTraffic is a moving average of Sample.Traffic while there is no symptom.
 	healthyTraffic int
 	arrivalCount   uint64
@@ -160,7 +171,19 @@ func (detector *Detector) startHold(reason Reason, now time.Duration) {
 	} else {
 		detector.holdTime = min(2*detector.holdTime, maxHoldTime)
 	}
-	detector.reason, detector.lastSymptom = reason, now
+	detector.reason, detector.lastSymptom, detector.nextRelief = reason, now, now
+	if reason != ReasonUnderlayLoss {
+		detector.nextRelief += reliefDelay
+	}
+}
+
+// TakeLinkRelief reports whether a degraded gateway should hold its sessions' data now, which may be what saturates its link.
+func (detector *Detector) TakeLinkRelief(lossPercent int, now time.Duration) bool {
+	if detector.reason == "" || lossPercent < reliefLossPercent || now < detector.nextRelief {
+		return false
+	}
+	detector.nextRelief = now + reliefInterval
+	return true
 }
 
 // findSymptom returns the first respect in which the gateway is far worse than its peers.

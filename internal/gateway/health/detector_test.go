@@ -225,3 +225,15 @@ func TestTwoTenantsCannotFeignClientLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestLinkReliefIsRare(t *testing.T) {
+	var gateway testGateway
+	if gateway.TakeLinkRelief(100, 0) {
+		t.Error("a gateway that is not degraded holds its data")
+	}
+	gateway.runFor(3*time.Second, lossyInput)
+	if gateway.TakeLinkRelief(36, gateway.now) || !gateway.TakeLinkRelief(80, gateway.now) ||
+		gateway.TakeLinkRelief(80, gateway.now+ReliefTime) || !gateway.TakeLinkRelief(80, gateway.now+time.Minute) {
+		t.Error("expected a relief only above the loss of 20% each way, and once a minute")
+	}
+}

@@ -212,7 +212,14 @@ func (flow *Flow) getPacingInterval() time.Duration {
 
 // getNextTurnTime returns a time in the past unless the path is congested.
 func (flow *Flow) getNextTurnTime() time.Duration {
-	return max(flow.lastTurnAt+flow.getPacingInterval(), flow.smallMessageAt+flow.vm.path.getMergeInterval())
+	return max(flow.lastTurnAt+flow.getPacingInterval(), flow.smallMessageAt+flow.vm.path.getMergeInterval(), flow.vm.path.scheduler.getHoldEnd())
+}
+
+// HoldFlows keeps all flows from sending data and window updates before the time end. It is safe for concurrent use.
+func (scheduler *Scheduler) HoldFlows(end time.Duration) { scheduler.holdEnd.Store(int64(end)) }
+
+func (scheduler *Scheduler) getHoldEnd() time.Duration {
+	return time.Duration(scheduler.holdEnd.Load())
 }
 
 // pacingTimer is a Flow that waits for getNextTurnTime. It implements timerwheel.Timer.

@@ -261,3 +261,15 @@ func TestKnownBugPacingDelaysAFastTransfer(t *testing.T) {
 		t.Errorf("%d bytes of 1600 KiB wait after 20 s, expected about half; if the bug is fixed, update the known issues", conn.unsentSize)
 	}
 }
+
+func TestHeldFlowsSendAtTheEndOfTheHold(t *testing.T) {
+	s := newScript(t)
+	s.scheduler.HoldFlows(s.now + time.Second)
+	conn := s.addConns(s.addVM("a"), 1, testConn{unsentSize: 100})[0]
+	if s.advanceTime(900 * time.Millisecond); conn.unsentSize != 100 {
+		t.Errorf("%d bytes wait during the hold, expected 100", conn.unsentSize)
+	}
+	if s.advanceTime(200 * time.Millisecond); conn.unsentSize != 0 {
+		t.Errorf("%d bytes wait after the hold, expected 0", conn.unsentSize)
+	}
+}

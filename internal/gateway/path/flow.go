@@ -108,7 +108,7 @@ func (flow *Flow) transmit(allowedCost int) { flow.transmitWithin(allowedCost, a
 func (flow *Flow) transmitWithin(dataCost, updateCost int) {
 	path, now := flow.vm.path, flow.getTime()
 	switch {
-	case now < flow.lastTurnAt+flow.getPacingInterval():
+	case now < flow.lastTurnAt+flow.getPacingInterval(), now < path.scheduler.getHoldEnd():
 		dataCost, updateCost = 0, 0
 	case now < flow.getNextTurnTime():
 		dataCost = 0

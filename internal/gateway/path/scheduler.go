@@ -51,6 +51,8 @@ type Scheduler struct {
 	linkLoss                     linkLoss
 	congestedReceiptCount        atomic.Int64
 	linkQueue                    linkQueue
+	// holdEnd is the argument of HoldFlows.
+	holdEnd atomic.Int64
 }
 
 // NewScheduler returns a Scheduler without paths. getTime returns a positive monotonic time.
