@@ -2,7 +2,7 @@
 
 ## Problem
 
-When 24 gateways start beside 150 simulated hosts on saturated cores, sessions stall until the run ends. The guess in `announcement-audience.md` was the observers' silence queries. Captures of five such runs had none among their 22 most frequent kinds of packets. Runs with 48 gateways were not captured.
+When 24 gateways start beside 150 simulated hosts on saturated cores, sessions stall until the run ends. The guess in `announcement-audience.md` was the observers' silence queries. Captures of four such runs had none among their 22 most frequent kinds of packets. Runs with 48 gateways were not captured.
 
 All figures are single runs of `gateway_wave` with 24 gateways on 4 shared cores. At 20,000 migrations a minute, the storm alone saturates those, with stalls of 14 to 17 s before the wave. So most runs had 5,000.
 
@@ -40,6 +40,6 @@ After the wave, the gateways use 24 times 0.07 cores and the control nodes 1.0, 
 
 ## Next
 
-- Each control node asks the hosts about every VM every 2 s. That is 2,700 datagrams a second, a third of the bytes or more in these captures, and the hosts decode them on their packet path. A digest for each host would replace them.
+- Each control node asks the hosts about every VM every 2 s. That is 2,700 datagrams a second, about a quarter of the bytes in these captures, and the hosts decode them on their packet path. A digest for each host would replace them.
 - A host still handles heartbeats under its table's mutex, on the goroutine of its tunnel data.
 - Removing the chain holders' timed repeats altogether would also help a host that is less than 250 ms late. Three tests of a lost announcement rest on them.
