@@ -24,13 +24,14 @@ Each handoff also made its receiver decode every gateway's registration, and eac
 
 | Build | Longest echo in the wave | Failed dials |
 | --- | --- | --- |
+| Before | 33 s | 623 |
 | With the bounds on locations and verdict queries | 33 s | 663 |
 | And those on heartbeats and reports | 35 and 36 s | 656, 630 |
-| And the rest | 26 s | 240 |
+| And the rest | 26 and 40 s | 240, 876 |
 | Before, with `GOGC=100` for the hosts | 33 s | 625 |
 | All but the feed's bound, with `GOGC=100` | 10 s; all hosts were heard again within the run | 11 |
 
-**The goal of 2 s is missed.** The first changes gained nothing that a single run resolves.
+**The goal of 2 s is missed.** With the benchmark's own settings, no gain in the stall is resolved. Only the completed migrations rose, from 1,379 to 2,231 and 2,563.
 
 Goroutine dumps of the hosts' processes had 83 to 201 goroutines waiting for a semaphore of the runtime in an allocation, among them the readers of the tunnel sockets. Fifty agents share two processors and a collector with `GOGC=10`, and got 0.2 to 0.3 cores. The last two rows change that setting as an experiment. The benchmark keeps it.
 
