@@ -98,6 +98,10 @@ func (agent *Agent) handleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessa
 			if agent.handleSessionClaims(sender, body.SessionClaims) {
 				return
 			}
+		case *ovgatev1.MeshMessage_FailoverQuery:
+			if agent.handleFailoverQuery(sender, body.FailoverQuery) {
+				return
+			}
 		case *ovgatev1.MeshMessage_HolderDenial:
 			if agent.handleHolderDenial(sender, body.HolderDenial) {
 				return

@@ -29,7 +29,7 @@ type transfer struct {
 }
 
 func (received *transfer) getGuestState() datapath.GuestState {
-	return datapath.GuestState{Connections: received.connections, OverdueSegments: received.message.OverdueSegments}
+	return datapath.GuestState{Connections: received.connections, OverdueSegments: received.message.OverdueSegments, ReplayRecords: received.message.ReplayRecords}
 }
 
 func (agent *Agent) encodeTransfer(vm VM, epoch model.Epoch, destination model.Host, connections []byte) ([]byte, error) {

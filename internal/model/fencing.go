@@ -29,6 +29,17 @@ type SessionClaim struct {
 	Term       Term
 	// InitialSequence is the sequence number of the SYN that the guest has accepted.
 	InitialSequence uint32
+	// Progress is set while the session allows failover. IsOrphan is set by a tombstone that will reset the guest.
+	Progress *Progress
+	IsOrphan bool
+	// NeedsFence is set if a failover may have preceded the claim. Only a verified fence of the session shows that none has.
+	NeedsFence bool
+}
+
+// GetIdentity returns the part of claim that its ClaimResult repeats.
+func (claim SessionClaim) GetIdentity() SessionClaim {
+	claim.Progress, claim.IsOrphan, claim.NeedsFence = nil, false, false
+	return claim
 }
 
 // ClaimOutcome is an agent's decision on a SessionClaim. Only ClaimGranted changes the holder.
@@ -37,7 +48,8 @@ type ClaimOutcome int32
 // The values equal those of the protobuf enum.
 const (
 	ClaimGranted ClaimOutcome = 1 + iota
-	// ClaimNotRunning means that the VM does not run on the host at the claim's epoch. The claimant repeats it.
+	// ClaimNotRunning means that the VM does not run on the host at the claim's epoch, or that an
+	// orphan's claim must wait for a failover. The claimant repeats it.
 	ClaimNotRunning
 	// ClaimConflict means that another session has the connection's key. The agent asks that
 	// session's holder whether it has ended, and the claimant repeats the claim.
@@ -46,6 +58,8 @@ const (
 	ClaimSuperseded
 	// ClaimEnded means that the agent has reset the connection, or that a later one has replaced it. It is final.
 	ClaimEnded
+	// ClaimFenceLost refuses a claim with NeedsFence.
+	ClaimFenceLost
 )
 
 // ClaimResult answers a SessionClaim.

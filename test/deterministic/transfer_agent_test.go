@@ -136,6 +136,7 @@ func (s *transferSimulation) runVM() {
 	evidence, location := transferEvidence{s}, vm.getLocation()
 	isRound := vm.isRoundDue || s.now%conntrack.ResetInterval == 0
 	if vm.isRoundDue = false; isRound {
+		vm.table.ExpireFailovers(evidence.HasVerdict, s.now)
 		tickles, _ := vm.table.ListResets(evidence)
 		s.sendTickles(tickles)
 	}
@@ -177,6 +178,7 @@ func (s *transferSimulation) resumeVM() {
 // attachVM takes a handoff unless that is nil, and adds the content of a current, old or empty disk.
 func (s *transferSimulation) attachVM(agent *fencingAgent, handoff []byte) {
 	vm := &s.vm
+	replays := vm.table.EncodeReplays(s.now)
 	vm.agent, vm.table, vm.isRoundDue = agent, conntrack.Table{}, true
 	vm.attachmentIndex++
 	s.requireSuccess(vm.table.Decode(handoff))
@@ -186,8 +188,12 @@ func (s *transferSimulation) attachVM(agent *fencingAgent, handoff []byte) {
 	if handoff == nil {
 		s.totals.recordLosses++
 		for _, session := range s.sessions {
-			session.hasRecord = false
+			if session.hasRecord = false; session.stream != nil {
+				session.stream.isCovered = false
+			}
 		}
+	} else {
+		vm.table.DecodeReplays(replays, s.now)
 	}
 }
 
@@ -203,10 +209,19 @@ func (s *transferSimulation) applyClaim(location vmLocation, gateway *adopter, s
 	switch {
 	case result.Outcome == model.ClaimSuperseded:
 		s.totals.supersededClaims++
-		s.require(claim.Term < session.lastTerm || session.isOrphaned, "the last term %d of session %d is refused", claim.Term, session.id)
+		s.require(claim.Term < session.lastTerm || session.isOrphaned || session.isRecovered && gateway != session.holder, "the last term %d of session %d is refused", claim.Term, session.id)
 	case result.Outcome != model.ClaimGranted:
 	case socket == session:
 		s.require(claim.Term >= session.term || session.isAbandoned, "session %d returns from term %d to %d", session.id, session.term, claim.Term)
+		if stream := session.stream; stream != nil && claim.IsOrphan {
+			if gateway != session.holder {
+				s.checkFailoverReset(session)
+			}
+			s.require(s.findGatewayOf(session, sessiontransfer.Held, sessiontransfer.Frozen) == nil || !stream.isCovered, "an orphan's claim takes live session %d", session.id)
+			stream.isCovered, session.isAbandoned = false, true
+		} else if stream != nil {
+			stream.isCovered = stream.isCovered || stream.clientPosition == stream.next
+		}
 		session.holder, session.term, session.hasRecord = gateway, claim.Term, true
 	case socket != nil:
 		s.require(!session.isOrphaned || s.findGatewayOf(socket, sessiontransfer.Held, sessiontransfer.Frozen) == nil, "the reset of session %d takes the connection of live session %d", session.id, socket.id)
@@ -217,6 +232,7 @@ func (s *transferSimulation) applyClaim(location vmLocation, gateway *adopter, s
 
 // sendSegment sends a packet to the gateway's location of the VM. Hosts hold or forward it, and never a claim.
 func (s *transferSimulation) sendSegment(gateway *adopter, session *transferredSession, flags header.TCPFlags) {
+	segment := gateway.describeGatewaySegment(session, flags)
 	var sendTo func(from *process, agent *fencingAgent)
 	sendTo = func(from *process, agent *fencingAgent) {
 		s.send(from, agent.process, func() {
@@ -224,16 +240,16 @@ func (s *transferSimulation) sendSegment(gateway *adopter, session *transferredS
 			case current != agent:
 				sendTo(agent.process, current)
 			case s.vm.destination != nil:
-				s.vm.heldPackets = append(s.vm.heldPackets, func() { s.deliverSegment(gateway, session, flags) })
+				s.vm.heldPackets = append(s.vm.heldPackets, func() { s.deliverSegment(gateway, session, flags, segment) })
 			default:
-				s.deliverSegment(gateway, session, flags)
+				s.deliverSegment(gateway, session, flags, segment)
 			}
 		})
 	}
 	sendTo(gateway.process, gateway.location.agent)
 }
 
-func (s *transferSimulation) deliverSegment(gateway *adopter, session *transferredSession, flags header.TCPFlags) {
+func (s *transferSimulation) deliverSegment(gateway *adopter, session *transferredSession, flags header.TCPFlags, segment *streamSegment) {
 	vm, key, sequence := &s.vm, session.key, seqnum.Value(session.initialSequence)
 	if vm.agent.verdicts[gateway.id] {
 		return
@@ -248,6 +264,7 @@ func (s *transferSimulation) deliverSegment(gateway *adopter, session *transferr
 		s.require(gateway == socket.holder || isLost, "the guest receives %q of incarnation %d on session %d, which incarnation %d holds", flags, gateway.id, socket.id, socket.holder.id)
 	}
 	vm.table.TrackInbound(key, gateway.id, flags)
+	s.trackGatewaySegment(session, segment)
 	switch leg := gateway.findLeg(key); {
 	case flags.Contains(header.TCPFlagSyn):
 		vm.table.TrackSYN(key, sequence)
@@ -306,6 +323,7 @@ func (s *transferSimulation) sendFromGuest(session *transferredSession, flags he
 		s.resetSession(session)
 		return
 	}
+	segment := s.writeGuestSegment(session, flags)
 	receiver := cmp.Or(s.findAdopter(named), s.findOwner(key.Gateway))
 	if holder, isFenced := vm.table.GetHolder(key); isFenced {
 		receiver = s.findAdopter(holder)
@@ -313,7 +331,7 @@ func (s *transferSimulation) sendFromGuest(session *transferredSession, flags he
 			"a packet of session %d goes to its earlier holder, incarnation %d", session.id, holder)
 	}
 	if receiver != nil {
-		s.send(vm.agent.process, receiver.process, func() { s.receiveGuestSegment(receiver, session, flags) })
+		s.send(vm.agent.process, receiver.process, func() { s.receiveGuestSegment(receiver, session, flags, segment) })
 	}
 }
 
@@ -330,6 +348,7 @@ func (s *transferSimulation) resetSession(session *transferredSession) {
 		isAwaited := term == session.term || slices.Contains(holder.findLeg(session.key).askedAgents, s.vm.agent)
 		s.require(!isAwaited, "session %d is reset, although incarnation %d has it at term %d", session.id, holder.id, term)
 	}
+	s.checkFailoverReset(session)
 	s.totals.agentResets++
 	s.closeSocket(session)
 }

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
 	sessiontransfer "github.com/ovgate/ovgate/internal/gateway/transfer"
 	"github.com/ovgate/ovgate/internal/host/datapath/conntrack"
+	"github.com/ovgate/ovgate/internal/host/datapath/replay"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -28,6 +30,8 @@ type transferLeg struct {
 	attempt uint64
 	// askedAgents holds the agents that a claim of this term has reached.
 	askedAgents []*fencingAgent
+	// received is RCV.NXT, and confirmed the client's last Ack, if the session allows failover.
+	received, confirmed seqnum.Value
 }
 
 type vmLocation struct {
@@ -159,7 +163,12 @@ func (s *transferSimulation) openSession(gateway *adopter) {
 	if _, isReserved := gateway.table.FindSession(sessiontransfer.Connection{ConnectionKey: key}); !isReserved && !gateway.HasLeg(sessiontransfer.Connection{ConnectionKey: key}) {
 		id := model.SessionID(len(s.sessions) + 1)
 		session := &transferredSession{id: id, key: key, initialSequence: uint32(id), holder: gateway, term: model.FirstTerm, lastTerm: model.FirstTerm}
-		s.sessions, gateway.legs = append(s.sessions, session), append(gateway.legs, &transferLeg{session: session, isOpening: true})
+		// The guest's numbers wrap early, and differ between the sessions of one key.
+		first := seqnum.Value(id)<<28 - 100
+		if s.allowsFailover && id%3 != 0 {
+			session.stream = newGuestStream(first, gateway)
+		}
+		s.sessions, gateway.legs = append(s.sessions, session), append(gateway.legs, &transferLeg{session: session, isOpening: true, received: first, confirmed: first})
 	}
 }
 
@@ -171,7 +180,7 @@ func (gateway *adopter) holdSession(session *transferredSession) {
 
 func (s *transferSimulation) endOrFreezeSession(gateway *adopter, leg *transferLeg) {
 	switch session, successor := leg.session, drawElement(s.simulation, s.listLiveAdopters()); {
-	case leg.isOpening:
+	case leg.isOpening, leg.isSuspended && session.stream != nil:
 	case s.random.IntN(8) == 0 && !leg.isSuspended:
 		s.sendSegment(gateway, session, header.TCPFlagRst)
 		session.isAbandoned = true
@@ -182,11 +191,17 @@ func (s *transferSimulation) endOrFreezeSession(gateway *adopter, leg *transferL
 		gateway.holdSession(session)
 		attempt, term, _ := gateway.table.Freeze(session.getKey(), successor.id)
 		gateway.lastAttempts[session] = attempt
-		isDelivered := false
+		isDelivered, frozen := false, *leg
 		s.send(gateway.process, successor.process, func() {
 			if !isDelivered {
 				isDelivered = true
-				successor.table.Store(gateway.id, attempt, session.describe(term), func() bool { return successor.acceptSession(session, gateway, attempt) })
+				successor.table.Store(gateway.id, attempt, session.describe(term), func() bool {
+					isAccepted := successor.acceptSession(session, gateway, attempt)
+					if stored := successor.findLeg(session.key); isAccepted {
+						stored.received, stored.confirmed = frozen.received, frozen.confirmed
+					}
+					return isAccepted
+				})
 			}
 		})
 	}
@@ -257,10 +272,13 @@ func (gateway *adopter) HandleEvent(key sessiontransfer.Key, event sessiontransf
 	case sessiontransfer.EventCommitted:
 		session.lastTerm = max(session.lastTerm, gateway.getTerm(session))
 	case sessiontransfer.EventAdopted:
-		*leg = transferLeg{session: session, isSuspended: true}
+		*leg = transferLeg{session: session, isSuspended: true, received: leg.received, confirmed: leg.confirmed}
+		if session.stream != nil {
+			gateway.table.Protect(key)
+		}
 		s.checkAdoption(gateway, session)
 	case sessiontransfer.EventDiscarded:
-		isCommitted := leg.holder.isAlive() && leg.holder.getState(session) == sessiontransfer.Committed && leg.holder.lastAttempts[session] == leg.attempt
+		isCommitted := leg.holder != nil && leg.holder.isAlive() && leg.holder.getState(session) == sessiontransfer.Committed && leg.holder.lastAttempts[session] == leg.attempt
 		s.require(!isCommitted, "incarnation %d discards session %d, which a live gateway has committed to it", gateway.id, session.id)
 	case sessiontransfer.EventGranted:
 		if leg.isSuspended && gateway.getState(session) == sessiontransfer.Held {
@@ -268,19 +286,20 @@ func (gateway *adopter) HandleEvent(key sessiontransfer.Key, event sessiontransf
 		}
 		leg.isSuspended = false
 	case sessiontransfer.EventSuperseded:
-		s.require(session.isAbandoned, "the holder of session %d, incarnation %d, is superseded", session.id, gateway.id)
+		s.require(session.isAbandoned || session.stream != nil && leg.isSuspended, "the holder of session %d, incarnation %d, is superseded", session.id, gateway.id)
 	case sessiontransfer.EventClaimTimeout:
 		s.require(false, "incarnation %d has had no answer to its claim of session %d", gateway.id, session.id)
 	case sessiontransfer.EventOrphaned:
-		s.require(s.findGatewayOf(session, sessiontransfer.Held, sessiontransfer.Frozen) == nil, "incarnation %d resets session %d, which a live gateway holds", gateway.id, session.id)
+		// A failover may follow the denials. checkFailoverReset and deliverSegment then decide.
+		s.require(session.isRecovered || s.findGatewayOf(session, sessiontransfer.Held, sessiontransfer.Frozen) == nil, "incarnation %d resets session %d, which a live gateway holds", gateway.id, session.id)
 		*leg = transferLeg{session: session, isSuspended: true}
-		session.isAbandoned, session.isOrphaned = true, true
+		session.isAbandoned, session.isOrphaned = !session.isRecovered || session.isAbandoned, true
 	case sessiontransfer.EventConnectionEnded:
 		gateway.removeLeg(session)
 	case sessiontransfer.EventRemoved:
 		isOrigin := session.key.Gateway == gateway.ingressAddress
 		gateway.removeLeg(session)
-		s.require(!isOrigin || s.vm.sockets[session.key] != session || s.findGatewayOf(session, sessiontransfer.Held, sessiontransfer.Frozen) == nil,
+		s.require(!isOrigin || session.isRecovered && session.isAbandoned || s.vm.sockets[session.key] != session || s.findGatewayOf(session, sessiontransfer.Held, sessiontransfer.Frozen) == nil,
 			"incarnation %d frees the port of session %d, which a live gateway holds", gateway.id, session.id)
 	}
 }
@@ -288,7 +307,8 @@ func (gateway *adopter) HandleEvent(key sessiontransfer.Key, event sessiontransf
 func (s *transferSimulation) checkAdoption(successor *adopter, session *transferredSession) {
 	for _, other := range s.listLiveAdopters() {
 		state := other.getState(session)
-		s.require(other == successor || state != sessiontransfer.Held && state != sessiontransfer.Frozen, "incarnations %d and %d both hold session %d", other.id, successor.id, session.id)
+		isOvertaken := session.isRecovered && (other != session.holder || successor != session.holder && successor.getTerm(session) <= session.term)
+		s.require(other == successor || isOvertaken || state != sessiontransfer.Held && state != sessiontransfer.Frozen, "incarnations %d and %d both hold session %d", other.id, successor.id, session.id)
 	}
 	if holder := s.findGatewayOf(session, sessiontransfer.Committed); holder != nil && !s.isCalm && s.random.IntN(16) == 0 {
 		// The holder dies before the claim, and the successor is cut off from the hosts.
@@ -300,6 +320,7 @@ func (s *transferSimulation) checkAdoption(successor *adopter, session *transfer
 func (s *transferSimulation) sendClaim(gateway *adopter, claim model.SessionClaim, location vmLocation) {
 	session := s.sessions[claim.Session-1]
 	leg := gateway.findLeg(session.key)
+	claim = gateway.addProgress(claim)
 	session.lastTerm = max(session.lastTerm, claim.Term)
 	s.send(gateway.process, location.agent.process, func() {
 		if claim.Term == gateway.getTerm(session) {
@@ -336,7 +357,7 @@ func (s *transferSimulation) answerQuery(gateway *adopter, location vmLocation, 
 }
 
 // receiveGuestSegment answers as a closed port does if the gateway has neither a leg nor a reservation for the key.
-func (s *transferSimulation) receiveGuestSegment(gateway *adopter, session *transferredSession, flags header.TCPFlags) {
+func (s *transferSimulation) receiveGuestSegment(gateway *adopter, session *transferredSession, flags header.TCPFlags, segment *replay.Segment) {
 	leg, state := gateway.findLeg(session.key), gateway.getState(session)
 	_, isReserved := gateway.table.FindSession(sessiontransfer.Connection{ConnectionKey: session.key})
 	switch {
@@ -346,6 +367,10 @@ func (s *transferSimulation) receiveGuestSegment(gateway *adopter, session *tran
 		}
 	case state == sessiontransfer.Held:
 		leg.isOpening, session.answeredAt = false, s.now
+		if leg.receiveBytes(segment); session.stream != nil {
+			gateway.holdSession(session)
+			gateway.table.Protect(session.getKey())
+		}
 	case !isReserved || state == sessiontransfer.Unknown && gateway.HasLeg(sessiontransfer.Connection{ConnectionKey: session.key}):
 		s.sendSegment(gateway, session, header.TCPFlagRst)
 	}

@@ -43,10 +43,15 @@ type transferredSession struct {
 	acceptedBy int
 	// answeredAt is when a holder last received the guest's answer.
 	answeredAt time.Duration
+	// stream is nil unless the session allows failover. isRecovered is set by the first one.
+	stream      *guestStream
+	isRecovered bool
 }
 
 type transferCounts struct {
 	transfers, fencedPackets, supersededClaims, denials, agentResets, tombstoneResets, reusedKeys, recordLosses int
+
+	failovers failoverCounts
 }
 
 type transferSimulation struct {
@@ -58,7 +63,9 @@ type transferSimulation struct {
 	sessions []*transferredSession
 	// isCalm stops new sessions, transfers and faults.
 	isCalm bool
-	totals *transferCounts
+	// allowsFailover applies to two of three sessions.
+	allowsFailover bool
+	totals         *transferCounts
 }
 
 func (s *transferSimulation) drawEvent(meanInterval time.Duration) bool {
@@ -111,6 +118,13 @@ func (s *transferSimulation) runTransferStep() {
 		s.runAdopter(gateway)
 	}
 	s.runVM()
+	if s.allowsFailover && s.now%repetitionInterval == 0 {
+		for _, session := range s.sessions {
+			if session.stream != nil && s.vm.sockets[session.key] == session {
+				s.runClient(session)
+			}
+		}
+	}
 	if s.drawEvent(3 * time.Second) {
 		s.network = network{lossFraction: drawElement(s.simulation, []float64{0, 0.05, 0.3}), duplicateFraction: 0.2, lateFraction: drawElement(s.simulation, []float64{0, 0.1, 0.5}), lateDelay: 2500 * time.Millisecond}
 		if cutOff := drawElement(s.simulation, s.gateways); s.random.IntN(2) == 0 {
@@ -128,6 +142,9 @@ func (s *transferSimulation) runTransfersFor(duration time.Duration) {
 func (s *transferSimulation) checkTransferConvergence() {
 	s.isCalm, s.network = true, network{}
 	s.runTransfersFor(12 * time.Second)
+	if s.allowsFailover {
+		s.runTransfersFor(model.FailoverTimeout)
+	}
 	// The sweeps take over when a connection's rounds of tickles have been lost.
 	for range 2 {
 		s.sendTickles(s.vm.table.Sweep())
@@ -150,9 +167,13 @@ func (s *transferSimulation) checkTransferConvergence() {
 	s.isCalm = false
 }
 
-func runTransfers(seed uint64, totals *transferCounts) (err error) {
+func runTransfers(seed uint64, totals *transferCounts) error {
+	return runSessionMoves(seed, totals, false)
+}
+
+func runSessionMoves(seed uint64, totals *transferCounts, allowsFailover bool) (err error) {
 	defer recoverViolation(seed, &err)
-	s := &transferSimulation{simulation: &simulation{random: rand.New(rand.NewPCG(seed, 0)), events: map[time.Duration][]func(){}}, totals: totals}
+	s := &transferSimulation{simulation: &simulation{random: rand.New(rand.NewPCG(seed, 0)), events: map[time.Duration][]func(){}}, totals: totals, allowsFailover: allowsFailover}
 	for index := range 3 {
 		s.gateways = append(s.gateways, &machine{name: fmt.Sprint("gateway-", index), role: roleGateway})
 		s.hosts = append(s.hosts, &machine{name: fmt.Sprint("host-", index), role: roleHost})

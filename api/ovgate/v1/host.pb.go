@@ -1318,7 +1318,9 @@ type Transfer struct {
 	ReservedEpoch uint64 `protobuf:"varint,9,opt,name=reserved_epoch,json=reservedEpoch,proto3" json:"reserved_epoch,omitempty"`
 	// Absent in an offer. IPv4 packets of the guest whose acknowledgment is overdue, as after a cut of the source.
 	OverdueSegments [][]byte `protobuf:"bytes,15,rep,name=overdue_segments,json=overdueSegments,proto3" json:"overdue_segments,omitempty"`
-	Generation      uint64   `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Absent in an offer.
+	ReplayRecords []*ReplayRecord `protobuf:"bytes,245,rep,name=replay_records,json=replayRecords,proto3" json:"replay_records,omitempty"`
+	Generation    uint64          `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The VM's chain of signed Grants, oldest first. The last one is the destination's. Absent without a destination.
 	Grants []*Signed `protobuf:"bytes,21,rep,name=grants,proto3" json:"grants,omitempty"`
 	// The holders of the connections that have had a claim. Package conntrack defines the encoding.
@@ -1425,6 +1427,13 @@ func (x *Transfer) GetReservedEpoch() uint64 {
 func (x *Transfer) GetOverdueSegments() [][]byte {
 	if x != nil {
 		return x.OverdueSegments
+	}
+	return nil
+}
+
+func (x *Transfer) GetReplayRecords() []*ReplayRecord {
+	if x != nil {
+		return x.ReplayRecords
 	}
 	return nil
 }
@@ -1656,7 +1665,7 @@ var File_ovgate_v1_host_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/host.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\"H\n" +
+	"\x14ovgate/v1/host.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x18ovgate/v1/failover.proto\"H\n" +
 	"\n" +
 	"VMIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
@@ -1730,7 +1739,7 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"qemu_state\x18\b \x01(\tR\tqemuState\"\x0e\n" +
 	"\fWatchRequest\"\x0f\n" +
-	"\rWatchResponse\"\xce\x04\n" +
+	"\rWatchResponse\"\x8f\x05\n" +
 	"\bTransfer\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x02vm\x18\x02 \x01(\v2\x15.ovgate.v1.VMIdentityR\x02vm\x12\x14\n" +
@@ -1741,7 +1750,8 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\vconnections\x18\a \x01(\fR\vconnections\x12B\n" +
 	"\x13source_registration\x18\b \x01(\v2\x11.ovgate.v1.SignedR\x12sourceRegistration\x12%\n" +
 	"\x0ereserved_epoch\x18\t \x01(\x04R\rreservedEpoch\x12)\n" +
-	"\x10overdue_segments\x18\x0f \x03(\fR\x0foverdueSegments\x12\x1e\n" +
+	"\x10overdue_segments\x18\x0f \x03(\fR\x0foverdueSegments\x12?\n" +
+	"\x0ereplay_records\x18\xf5\x01 \x03(\v2\x17.ovgate.v1.ReplayRecordR\rreplayRecords\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\x04R\n" +
 	"generation\x12)\n" +
@@ -1822,6 +1832,7 @@ var file_ovgate_v1_host_proto_goTypes = []any{
 	(*VMConnections)(nil),         // 28: ovgate.v1.VMConnections
 	(State)(0),                    // 29: ovgate.v1.State
 	(*Signed)(nil),                // 30: ovgate.v1.Signed
+	(*ReplayRecord)(nil),          // 31: ovgate.v1.ReplayRecord
 }
 var file_ovgate_v1_host_proto_depIdxs = []int32{
 	0,  // 0: ovgate.v1.AttachRequest.vm:type_name -> ovgate.v1.VMIdentity
@@ -1838,42 +1849,43 @@ var file_ovgate_v1_host_proto_depIdxs = []int32{
 	1,  // 11: ovgate.v1.Transfer.destination:type_name -> ovgate.v1.HostIdentity
 	26, // 12: ovgate.v1.Transfer.gateways:type_name -> ovgate.v1.GatewayDocuments
 	30, // 13: ovgate.v1.Transfer.source_registration:type_name -> ovgate.v1.Signed
-	30, // 14: ovgate.v1.Transfer.grants:type_name -> ovgate.v1.Signed
-	30, // 15: ovgate.v1.GatewayDocuments.registrations:type_name -> ovgate.v1.Signed
-	30, // 16: ovgate.v1.GatewayDocuments.verdicts:type_name -> ovgate.v1.Signed
-	26, // 17: ovgate.v1.HostStateRecord.gateways:type_name -> ovgate.v1.GatewayDocuments
-	28, // 18: ovgate.v1.HostStateRecord.vms:type_name -> ovgate.v1.VMConnections
-	30, // 19: ovgate.v1.VMConnections.placement:type_name -> ovgate.v1.Signed
-	30, // 20: ovgate.v1.VMConnections.arrival_grants:type_name -> ovgate.v1.Signed
-	3,  // 21: ovgate.v1.HostService.Attach:input_type -> ovgate.v1.AttachRequest
-	5,  // 22: ovgate.v1.HostService.Offer:input_type -> ovgate.v1.OfferRequest
-	7,  // 23: ovgate.v1.HostService.Prepare:input_type -> ovgate.v1.PrepareRequest
-	9,  // 24: ovgate.v1.HostService.PrepareDevice:input_type -> ovgate.v1.PrepareDeviceRequest
-	11, // 25: ovgate.v1.HostService.Pause:input_type -> ovgate.v1.PauseRequest
-	13, // 26: ovgate.v1.HostService.Resume:input_type -> ovgate.v1.ResumeRequest
-	13, // 27: ovgate.v1.HostService.Abort:input_type -> ovgate.v1.ResumeRequest
-	14, // 28: ovgate.v1.HostService.Cancel:input_type -> ovgate.v1.CancelRequest
-	16, // 29: ovgate.v1.HostService.Detach:input_type -> ovgate.v1.DetachRequest
-	18, // 30: ovgate.v1.HostService.Delete:input_type -> ovgate.v1.DeleteRequest
-	20, // 31: ovgate.v1.HostService.GetStatus:input_type -> ovgate.v1.GetStatusRequest
-	23, // 32: ovgate.v1.HostService.Watch:input_type -> ovgate.v1.WatchRequest
-	4,  // 33: ovgate.v1.HostService.Attach:output_type -> ovgate.v1.AttachResponse
-	6,  // 34: ovgate.v1.HostService.Offer:output_type -> ovgate.v1.OfferResponse
-	8,  // 35: ovgate.v1.HostService.Prepare:output_type -> ovgate.v1.PrepareResponse
-	10, // 36: ovgate.v1.HostService.PrepareDevice:output_type -> ovgate.v1.PrepareDeviceResponse
-	12, // 37: ovgate.v1.HostService.Pause:output_type -> ovgate.v1.PauseResponse
-	4,  // 38: ovgate.v1.HostService.Resume:output_type -> ovgate.v1.AttachResponse
-	4,  // 39: ovgate.v1.HostService.Abort:output_type -> ovgate.v1.AttachResponse
-	15, // 40: ovgate.v1.HostService.Cancel:output_type -> ovgate.v1.CancelResponse
-	17, // 41: ovgate.v1.HostService.Detach:output_type -> ovgate.v1.DetachResponse
-	19, // 42: ovgate.v1.HostService.Delete:output_type -> ovgate.v1.DeleteResponse
-	21, // 43: ovgate.v1.HostService.GetStatus:output_type -> ovgate.v1.HostStatus
-	24, // 44: ovgate.v1.HostService.Watch:output_type -> ovgate.v1.WatchResponse
-	33, // [33:45] is the sub-list for method output_type
-	21, // [21:33] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	31, // 14: ovgate.v1.Transfer.replay_records:type_name -> ovgate.v1.ReplayRecord
+	30, // 15: ovgate.v1.Transfer.grants:type_name -> ovgate.v1.Signed
+	30, // 16: ovgate.v1.GatewayDocuments.registrations:type_name -> ovgate.v1.Signed
+	30, // 17: ovgate.v1.GatewayDocuments.verdicts:type_name -> ovgate.v1.Signed
+	26, // 18: ovgate.v1.HostStateRecord.gateways:type_name -> ovgate.v1.GatewayDocuments
+	28, // 19: ovgate.v1.HostStateRecord.vms:type_name -> ovgate.v1.VMConnections
+	30, // 20: ovgate.v1.VMConnections.placement:type_name -> ovgate.v1.Signed
+	30, // 21: ovgate.v1.VMConnections.arrival_grants:type_name -> ovgate.v1.Signed
+	3,  // 22: ovgate.v1.HostService.Attach:input_type -> ovgate.v1.AttachRequest
+	5,  // 23: ovgate.v1.HostService.Offer:input_type -> ovgate.v1.OfferRequest
+	7,  // 24: ovgate.v1.HostService.Prepare:input_type -> ovgate.v1.PrepareRequest
+	9,  // 25: ovgate.v1.HostService.PrepareDevice:input_type -> ovgate.v1.PrepareDeviceRequest
+	11, // 26: ovgate.v1.HostService.Pause:input_type -> ovgate.v1.PauseRequest
+	13, // 27: ovgate.v1.HostService.Resume:input_type -> ovgate.v1.ResumeRequest
+	13, // 28: ovgate.v1.HostService.Abort:input_type -> ovgate.v1.ResumeRequest
+	14, // 29: ovgate.v1.HostService.Cancel:input_type -> ovgate.v1.CancelRequest
+	16, // 30: ovgate.v1.HostService.Detach:input_type -> ovgate.v1.DetachRequest
+	18, // 31: ovgate.v1.HostService.Delete:input_type -> ovgate.v1.DeleteRequest
+	20, // 32: ovgate.v1.HostService.GetStatus:input_type -> ovgate.v1.GetStatusRequest
+	23, // 33: ovgate.v1.HostService.Watch:input_type -> ovgate.v1.WatchRequest
+	4,  // 34: ovgate.v1.HostService.Attach:output_type -> ovgate.v1.AttachResponse
+	6,  // 35: ovgate.v1.HostService.Offer:output_type -> ovgate.v1.OfferResponse
+	8,  // 36: ovgate.v1.HostService.Prepare:output_type -> ovgate.v1.PrepareResponse
+	10, // 37: ovgate.v1.HostService.PrepareDevice:output_type -> ovgate.v1.PrepareDeviceResponse
+	12, // 38: ovgate.v1.HostService.Pause:output_type -> ovgate.v1.PauseResponse
+	4,  // 39: ovgate.v1.HostService.Resume:output_type -> ovgate.v1.AttachResponse
+	4,  // 40: ovgate.v1.HostService.Abort:output_type -> ovgate.v1.AttachResponse
+	15, // 41: ovgate.v1.HostService.Cancel:output_type -> ovgate.v1.CancelResponse
+	17, // 42: ovgate.v1.HostService.Detach:output_type -> ovgate.v1.DetachResponse
+	19, // 43: ovgate.v1.HostService.Delete:output_type -> ovgate.v1.DeleteResponse
+	21, // 44: ovgate.v1.HostService.GetStatus:output_type -> ovgate.v1.HostStatus
+	24, // 45: ovgate.v1.HostService.Watch:output_type -> ovgate.v1.WatchResponse
+	34, // [34:46] is the sub-list for method output_type
+	22, // [22:34] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_host_proto_init() }
@@ -1882,6 +1894,7 @@ func file_ovgate_v1_host_proto_init() {
 		return
 	}
 	file_ovgate_v1_common_proto_init()
+	file_ovgate_v1_failover_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -87,6 +87,7 @@ const (
 	ClaimOutcome_CLAIM_OUTCOME_CONFLICT    ClaimOutcome = 3
 	ClaimOutcome_CLAIM_OUTCOME_SUPERSEDED  ClaimOutcome = 4
 	ClaimOutcome_CLAIM_OUTCOME_ENDED       ClaimOutcome = 5
+	ClaimOutcome_CLAIM_OUTCOME_FENCE_LOST  ClaimOutcome = 6
 )
 
 // Enum value maps for ClaimOutcome.
@@ -98,6 +99,7 @@ var (
 		3: "CLAIM_OUTCOME_CONFLICT",
 		4: "CLAIM_OUTCOME_SUPERSEDED",
 		5: "CLAIM_OUTCOME_ENDED",
+		6: "CLAIM_OUTCOME_FENCE_LOST",
 	}
 	ClaimOutcome_value = map[string]int32{
 		"CLAIM_OUTCOME_UNSPECIFIED": 0,
@@ -106,6 +108,7 @@ var (
 		"CLAIM_OUTCOME_CONFLICT":    3,
 		"CLAIM_OUTCOME_SUPERSEDED":  4,
 		"CLAIM_OUTCOME_ENDED":       5,
+		"CLAIM_OUTCOME_FENCE_LOST":  6,
 	}
 )
 
@@ -178,6 +181,8 @@ type MeshMessage struct {
 	//	*MeshMessage_HolderQuery
 	//	*MeshMessage_HolderDenial
 	//	*MeshMessage_HealthReport
+	//	*MeshMessage_FailoverQuery
+	//	*MeshMessage_FailoverAnswer
 	Body          isMeshMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -553,6 +558,24 @@ func (x *MeshMessage) GetHealthReport() *HealthReport {
 	return nil
 }
 
+func (x *MeshMessage) GetFailoverQuery() *FailoverQuery {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_FailoverQuery); ok {
+			return x.FailoverQuery
+		}
+	}
+	return nil
+}
+
+func (x *MeshMessage) GetFailoverAnswer() *FailoverAnswer {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_FailoverAnswer); ok {
+			return x.FailoverAnswer
+		}
+	}
+	return nil
+}
+
 type isMeshMessage_Body interface {
 	isMeshMessage_Body()
 }
@@ -710,6 +733,14 @@ type MeshMessage_HealthReport struct {
 	HealthReport *HealthReport `protobuf:"bytes,216,opt,name=health_report,json=healthReport,proto3,oneof"`
 }
 
+type MeshMessage_FailoverQuery struct {
+	FailoverQuery *FailoverQuery `protobuf:"bytes,245,opt,name=failover_query,json=failoverQuery,proto3,oneof"`
+}
+
+type MeshMessage_FailoverAnswer struct {
+	FailoverAnswer *FailoverAnswer `protobuf:"bytes,246,opt,name=failover_answer,json=failoverAnswer,proto3,oneof"`
+}
+
 func (*MeshMessage_Heartbeat) isMeshMessage_Body() {}
 
 func (*MeshMessage_LocationUpdate) isMeshMessage_Body() {}
@@ -783,6 +814,10 @@ func (*MeshMessage_HolderQuery) isMeshMessage_Body() {}
 func (*MeshMessage_HolderDenial) isMeshMessage_Body() {}
 
 func (*MeshMessage_HealthReport) isMeshMessage_Body() {}
+
+func (*MeshMessage_FailoverQuery) isMeshMessage_Body() {}
+
+func (*MeshMessage_FailoverAnswer) isMeshMessage_Body() {}
 
 // Hello presents the sender's signed Registration. It is the only unauthenticated control message.
 type Hello struct {
@@ -2176,8 +2211,14 @@ type SessionClaim struct {
 	Term uint32 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// The sequence number of the SYN that the guest has accepted.
 	InitialSequence uint32 `protobuf:"fixed32,4,opt,name=initial_sequence,json=initialSequence,proto3" json:"initial_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set while the session allows failover. A ClaimResult repeats neither this field nor the later ones.
+	Progress *ConnectionProgress `protobuf:"bytes,245,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The sender is a tombstone that has found no holder, and will reset the guest.
+	IsOrphan bool `protobuf:"varint,246,opt,name=is_orphan,json=isOrphan,proto3" json:"is_orphan,omitempty"`
+	// A failover may have preceded the claim. Without a verified fence of the session, the outcome is CLAIM_OUTCOME_FENCE_LOST.
+	NeedsFence    bool `protobuf:"varint,247,opt,name=needs_fence,json=needsFence,proto3" json:"needs_fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionClaim) Reset() {
@@ -2236,6 +2277,27 @@ func (x *SessionClaim) GetInitialSequence() uint32 {
 		return x.InitialSequence
 	}
 	return 0
+}
+
+func (x *SessionClaim) GetProgress() *ConnectionProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *SessionClaim) GetIsOrphan() bool {
+	if x != nil {
+		return x.IsOrphan
+	}
+	return false
+}
+
+func (x *SessionClaim) GetNeedsFence() bool {
+	if x != nil {
+		return x.NeedsFence
+	}
+	return false
 }
 
 // SessionClaims goes from a gateway to a VM's host, which answers with ClaimResults. It is never held or forwarded.
@@ -2911,7 +2973,7 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xe7\x12\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x18ovgate/v1/failover.proto\x1a\x1bovgate/v1/publication.proto\"\xf2\x13\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -2954,7 +3016,9 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\rclaim_results\x18G \x01(\v2\x17.ovgate.v1.ClaimResultsH\x00R\fclaimResults\x12;\n" +
 	"\fholder_query\x18H \x01(\v2\x16.ovgate.v1.HolderQueryH\x00R\vholderQuery\x12>\n" +
 	"\rholder_denial\x18I \x01(\v2\x17.ovgate.v1.HolderDenialH\x00R\fholderDenial\x12?\n" +
-	"\rhealth_report\x18\xd8\x01 \x01(\v2\x17.ovgate.v1.HealthReportH\x00R\fhealthReportB\x06\n" +
+	"\rhealth_report\x18\xd8\x01 \x01(\v2\x17.ovgate.v1.HealthReportH\x00R\fhealthReport\x12B\n" +
+	"\x0efailover_query\x18\xf5\x01 \x01(\v2\x18.ovgate.v1.FailoverQueryH\x00R\rfailoverQuery\x12E\n" +
+	"\x0ffailover_answer\x18\xf6\x01 \x01(\v2\x19.ovgate.v1.FailoverAnswerH\x00R\x0efailoverAnswerB\x06\n" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
@@ -3047,7 +3111,7 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
 	"GuestReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12$\n" +
-	"\x0emay_have_guest\x18\x02 \x01(\bR\fmayHaveGuest\"\x8c\x01\n" +
+	"\x0emay_have_guest\x18\x02 \x01(\bR\fmayHaveGuest\"\x88\x02\n" +
 	"\fSessionClaim\x12\x1e\n" +
 	"\n" +
 	"connection\x18\x01 \x01(\x06R\n" +
@@ -3055,7 +3119,11 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x06R\tsessionId\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\rR\x04term\x12)\n" +
-	"\x10initial_sequence\x18\x04 \x01(\aR\x0finitialSequence\"k\n" +
+	"\x10initial_sequence\x18\x04 \x01(\aR\x0finitialSequence\x12:\n" +
+	"\bprogress\x18\xf5\x01 \x01(\v2\x1d.ovgate.v1.ConnectionProgressR\bprogress\x12\x1c\n" +
+	"\tis_orphan\x18\xf6\x01 \x01(\bR\bisOrphan\x12 \n" +
+	"\vneeds_fence\x18\xf7\x01 \x01(\bR\n" +
+	"needsFence\"k\n" +
 	"\rSessionClaims\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
@@ -3104,14 +3172,15 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x1aLOCATION_CAUSE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bLOCATION_CAUSE_ANNOUNCEMENT\x10\x01\x12\x1b\n" +
 	"\x17LOCATION_CAUSE_REDIRECT\x10\x02\x12\x1e\n" +
-	"\x1aLOCATION_CAUSE_PROBE_REPLY\x10\x03*\xba\x01\n" +
+	"\x1aLOCATION_CAUSE_PROBE_REPLY\x10\x03*\xd8\x01\n" +
 	"\fClaimOutcome\x12\x1d\n" +
 	"\x19CLAIM_OUTCOME_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15CLAIM_OUTCOME_GRANTED\x10\x01\x12\x1d\n" +
 	"\x19CLAIM_OUTCOME_NOT_RUNNING\x10\x02\x12\x1a\n" +
 	"\x16CLAIM_OUTCOME_CONFLICT\x10\x03\x12\x1c\n" +
 	"\x18CLAIM_OUTCOME_SUPERSEDED\x10\x04\x12\x17\n" +
-	"\x13CLAIM_OUTCOME_ENDED\x10\x05B1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"\x13CLAIM_OUTCOME_ENDED\x10\x05\x12\x1c\n" +
+	"\x18CLAIM_OUTCOME_FENCE_LOST\x10\x06B1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_mesh_proto_rawDescOnce sync.Once
@@ -3170,7 +3239,10 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*ConnectionUpdate)(nil),    // 39: ovgate.v1.ConnectionUpdate
 	(*ConnectionAck)(nil),       // 40: ovgate.v1.ConnectionAck
 	(*HealthReport)(nil),        // 41: ovgate.v1.HealthReport
-	(*Location)(nil),            // 42: ovgate.v1.Location
+	(*FailoverQuery)(nil),       // 42: ovgate.v1.FailoverQuery
+	(*FailoverAnswer)(nil),      // 43: ovgate.v1.FailoverAnswer
+	(*Location)(nil),            // 44: ovgate.v1.Location
+	(*ConnectionProgress)(nil),  // 45: ovgate.v1.ConnectionProgress
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	4,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
@@ -3210,25 +3282,28 @@ var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	30, // 34: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
 	31, // 35: ovgate.v1.MeshMessage.holder_denial:type_name -> ovgate.v1.HolderDenial
 	41, // 36: ovgate.v1.MeshMessage.health_report:type_name -> ovgate.v1.HealthReport
-	38, // 37: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	6,  // 38: ovgate.v1.Heartbeat.feed_status:type_name -> ovgate.v1.FeedStatus
-	5,  // 39: ovgate.v1.Heartbeat.link_health:type_name -> ovgate.v1.LinkHealth
-	38, // 40: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
-	42, // 41: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 42: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	42, // 43: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	42, // 44: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
-	38, // 45: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
-	26, // 46: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
-	26, // 47: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
-	1,  // 48: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
-	28, // 49: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
-	30, // 50: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	42, // 37: ovgate.v1.MeshMessage.failover_query:type_name -> ovgate.v1.FailoverQuery
+	43, // 38: ovgate.v1.MeshMessage.failover_answer:type_name -> ovgate.v1.FailoverAnswer
+	38, // 39: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	6,  // 40: ovgate.v1.Heartbeat.feed_status:type_name -> ovgate.v1.FeedStatus
+	5,  // 41: ovgate.v1.Heartbeat.link_health:type_name -> ovgate.v1.LinkHealth
+	38, // 42: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	44, // 43: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 44: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	44, // 45: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	44, // 46: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
+	38, // 47: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
+	45, // 48: ovgate.v1.SessionClaim.progress:type_name -> ovgate.v1.ConnectionProgress
+	26, // 49: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
+	26, // 50: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
+	1,  // 51: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
+	28, // 52: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
+	30, // 53: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -3237,6 +3312,7 @@ func file_ovgate_v1_mesh_proto_init() {
 		return
 	}
 	file_ovgate_v1_common_proto_init()
+	file_ovgate_v1_failover_proto_init()
 	file_ovgate_v1_publication_proto_init()
 	file_ovgate_v1_mesh_proto_msgTypes[0].OneofWrappers = []any{
 		(*MeshMessage_Heartbeat)(nil),
@@ -3276,6 +3352,8 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_HolderQuery)(nil),
 		(*MeshMessage_HolderDenial)(nil),
 		(*MeshMessage_HealthReport)(nil),
+		(*MeshMessage_FailoverQuery)(nil),
+		(*MeshMessage_FailoverAnswer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -292,9 +292,11 @@ type Open struct {
 	// The first bytes of the client's stream. A gateway discards them if it sends Paused or refuses the session.
 	EarlyData []byte `protobuf:"bytes,20,opt,name=early_data,json=earlyData,proto3" json:"early_data,omitempty"`
 	// The Ed25519 public key that verifies the session's Attach frames. Without it, the session ends with its connection.
-	AttachKey     []byte `protobuf:"bytes,21,opt,name=attach_key,json=attachKey,proto3" json:"attach_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AttachKey []byte `protobuf:"bytes,21,opt,name=attach_key,json=attachKey,proto3" json:"attach_key,omitempty"`
+	// Asks for a FailoverTicket frame. It needs attach_key.
+	AllowsFailover bool `protobuf:"varint,245,opt,name=allows_failover,json=allowsFailover,proto3" json:"allows_failover,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Open) Reset() {
@@ -348,6 +350,13 @@ func (x *Open) GetAttachKey() []byte {
 	return nil
 }
 
+func (x *Open) GetAllowsFailover() bool {
+	if x != nil {
+		return x.AllowsFailover
+	}
+	return false
+}
+
 // Attach is the payload of the first frame on a connection that replaces an open session's previous one.
 type Attach struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -357,7 +366,9 @@ type Attach struct {
 	// Covers session_id, counter and the connection's TLS exporter value.
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// What the client has of the guest's stream.
-	Download      *ReceiverState `protobuf:"bytes,4,opt,name=download,proto3" json:"download,omitempty"`
+	Download *ReceiverState `protobuf:"bytes,4,opt,name=download,proto3" json:"download,omitempty"`
+	// Asks a gateway that lacks the session to recover it from the VM's agent.
+	Failover      *FailoverRequest `protobuf:"bytes,245,opt,name=failover,proto3" json:"failover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +431,101 @@ func (x *Attach) GetDownload() *ReceiverState {
 	return nil
 }
 
+func (x *Attach) GetFailover() *FailoverRequest {
+	if x != nil {
+		return x.Failover
+	}
+	return nil
+}
+
+// FailoverRequest is what a client adds to Attach after the loss of the session's holder.
+type FailoverRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A FailoverTicket.
+	Ticket *Signed `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The incarnation that the client takes for dead.
+	LostHolder uint64 `protobuf:"fixed64,2,opt,name=lost_holder,json=lostHolder,proto3" json:"lost_holder,omitempty"`
+	// The client's stream: the guest has it up to acknowledged_offset, and the client may send up to credit_limit.
+	AcknowledgedOffset uint64 `protobuf:"varint,3,opt,name=acknowledged_offset,json=acknowledgedOffset,proto3" json:"acknowledged_offset,omitempty"`
+	SentOffset         uint64 `protobuf:"varint,4,opt,name=sent_offset,json=sentOffset,proto3" json:"sent_offset,omitempty"`
+	CreditLimit        uint64 `protobuf:"varint,5,opt,name=credit_limit,json=creditLimit,proto3" json:"credit_limit,omitempty"`
+	HasSentFin         bool   `protobuf:"varint,6,opt,name=has_sent_fin,json=hasSentFin,proto3" json:"has_sent_fin,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *FailoverRequest) Reset() {
+	*x = FailoverRequest{}
+	mi := &file_ovgate_v1_session_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailoverRequest) ProtoMessage() {}
+
+func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_session_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailoverRequest.ProtoReflect.Descriptor instead.
+func (*FailoverRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FailoverRequest) GetTicket() *Signed {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *FailoverRequest) GetLostHolder() uint64 {
+	if x != nil {
+		return x.LostHolder
+	}
+	return 0
+}
+
+func (x *FailoverRequest) GetAcknowledgedOffset() uint64 {
+	if x != nil {
+		return x.AcknowledgedOffset
+	}
+	return 0
+}
+
+func (x *FailoverRequest) GetSentOffset() uint64 {
+	if x != nil {
+		return x.SentOffset
+	}
+	return 0
+}
+
+func (x *FailoverRequest) GetCreditLimit() uint64 {
+	if x != nil {
+		return x.CreditLimit
+	}
+	return 0
+}
+
+func (x *FailoverRequest) GetHasSentFin() bool {
+	if x != nil {
+		return x.HasSentFin
+	}
+	return false
+}
+
 // Attached is the payload of the gateway's first frame after it has accepted an Attach.
 type Attached struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -437,7 +543,7 @@ type Attached struct {
 
 func (x *Attached) Reset() {
 	*x = Attached{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[5]
+	mi := &file_ovgate_v1_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +555,7 @@ func (x *Attached) String() string {
 func (*Attached) ProtoMessage() {}
 
 func (x *Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[5]
+	mi := &file_ovgate_v1_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +568,7 @@ func (x *Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attached.ProtoReflect.Descriptor instead.
 func (*Attached) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Attached) GetUpload() *ReceiverState {
@@ -509,7 +615,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[6]
+	mi := &file_ovgate_v1_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +627,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[6]
+	mi := &file_ovgate_v1_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +640,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Redirect) GetGateway() string {
@@ -569,14 +675,17 @@ func (x *Redirect) GetTerm() uint32 {
 type Denied struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The gateway's incarnation.
-	Incarnation   uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Why a FailoverRequest has failed. Unless is_final, the client tries again, at any gateway.
+	FailoverError string `protobuf:"bytes,245,opt,name=failover_error,json=failoverError,proto3" json:"failover_error,omitempty"`
+	IsFinal       bool   `protobuf:"varint,246,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Denied) Reset() {
 	*x = Denied{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[7]
+	mi := &file_ovgate_v1_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +697,7 @@ func (x *Denied) String() string {
 func (*Denied) ProtoMessage() {}
 
 func (x *Denied) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[7]
+	mi := &file_ovgate_v1_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +710,7 @@ func (x *Denied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Denied.ProtoReflect.Descriptor instead.
 func (*Denied) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{7}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Denied) GetIncarnation() uint64 {
@@ -609,6 +718,20 @@ func (x *Denied) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *Denied) GetFailoverError() string {
+	if x != nil {
+		return x.FailoverError
+	}
+	return ""
+}
+
+func (x *Denied) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
 }
 
 // ReceiverState tells a stream's sender where to continue on a new connection.
@@ -625,7 +748,7 @@ type ReceiverState struct {
 
 func (x *ReceiverState) Reset() {
 	*x = ReceiverState{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[8]
+	mi := &file_ovgate_v1_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +760,7 @@ func (x *ReceiverState) String() string {
 func (*ReceiverState) ProtoMessage() {}
 
 func (x *ReceiverState) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[8]
+	mi := &file_ovgate_v1_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +773,7 @@ func (x *ReceiverState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiverState.ProtoReflect.Descriptor instead.
 func (*ReceiverState) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{8}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReceiverState) GetOffset() uint64 {
@@ -696,7 +819,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[9]
+	mi := &file_ovgate_v1_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +831,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[9]
+	mi := &file_ovgate_v1_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +844,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{9}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Opened) GetSessionId() uint64 {
@@ -797,7 +920,7 @@ type Witnesses struct {
 
 func (x *Witnesses) Reset() {
 	*x = Witnesses{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[10]
+	mi := &file_ovgate_v1_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +932,7 @@ func (x *Witnesses) String() string {
 func (*Witnesses) ProtoMessage() {}
 
 func (x *Witnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[10]
+	mi := &file_ovgate_v1_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +945,7 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
 func (*Witnesses) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{10}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Witnesses) GetEndpoints() []string {
@@ -867,7 +990,7 @@ type VerdictAnswer struct {
 
 func (x *VerdictAnswer) Reset() {
 	*x = VerdictAnswer{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[11]
+	mi := &file_ovgate_v1_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +1002,7 @@ func (x *VerdictAnswer) String() string {
 func (*VerdictAnswer) ProtoMessage() {}
 
 func (x *VerdictAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[11]
+	mi := &file_ovgate_v1_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +1015,7 @@ func (x *VerdictAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictAnswer.ProtoReflect.Descriptor instead.
 func (*VerdictAnswer) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{11}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VerdictAnswer) GetIncarnation() uint64 {
@@ -958,7 +1081,7 @@ type SessionAnswer struct {
 
 func (x *SessionAnswer) Reset() {
 	*x = SessionAnswer{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[12]
+	mi := &file_ovgate_v1_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1093,7 @@ func (x *SessionAnswer) String() string {
 func (*SessionAnswer) ProtoMessage() {}
 
 func (x *SessionAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[12]
+	mi := &file_ovgate_v1_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1106,7 @@ func (x *SessionAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionAnswer.ProtoReflect.Descriptor instead.
 func (*SessionAnswer) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SessionAnswer) GetWitness() uint64 {
@@ -1039,7 +1162,7 @@ type GatewayAddress struct {
 
 func (x *GatewayAddress) Reset() {
 	*x = GatewayAddress{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[13]
+	mi := &file_ovgate_v1_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1174,7 @@ func (x *GatewayAddress) String() string {
 func (*GatewayAddress) ProtoMessage() {}
 
 func (x *GatewayAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[13]
+	mi := &file_ovgate_v1_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1187,7 @@ func (x *GatewayAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayAddress.ProtoReflect.Descriptor instead.
 func (*GatewayAddress) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GatewayAddress) GetIncarnation() uint64 {
@@ -1108,19 +1231,31 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03vni\x18\x02 \x01(\rR\x03vni\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12/\n" +
-	"\blocation\x18\x04 \x01(\v2\x13.ovgate.v1.LocationR\blocation\"o\n" +
+	"\blocation\x18\x04 \x01(\v2\x13.ovgate.v1.LocationR\blocation\"\x99\x01\n" +
 	"\x04Open\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\x06ticket\x12\x1d\n" +
 	"\n" +
 	"early_data\x18\x14 \x01(\fR\tearlyData\x12\x1d\n" +
 	"\n" +
-	"attach_key\x18\x15 \x01(\fR\tattachKey\"\x95\x01\n" +
+	"attach_key\x18\x15 \x01(\fR\tattachKey\x12(\n" +
+	"\x0fallows_failover\x18\xf5\x01 \x01(\bR\x0eallowsFailover\"\xce\x01\n" +
 	"\x06Attach\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x124\n" +
-	"\bdownload\x18\x04 \x01(\v2\x18.ovgate.v1.ReceiverStateR\bdownload\"\xa3\x01\n" +
+	"\bdownload\x18\x04 \x01(\v2\x18.ovgate.v1.ReceiverStateR\bdownload\x127\n" +
+	"\bfailover\x18\xf5\x01 \x01(\v2\x1a.ovgate.v1.FailoverRequestR\bfailover\"\xf4\x01\n" +
+	"\x0fFailoverRequest\x12)\n" +
+	"\x06ticket\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\x06ticket\x12\x1f\n" +
+	"\vlost_holder\x18\x02 \x01(\x06R\n" +
+	"lostHolder\x12/\n" +
+	"\x13acknowledged_offset\x18\x03 \x01(\x04R\x12acknowledgedOffset\x12\x1f\n" +
+	"\vsent_offset\x18\x04 \x01(\x04R\n" +
+	"sentOffset\x12!\n" +
+	"\fcredit_limit\x18\x05 \x01(\x04R\vcreditLimit\x12 \n" +
+	"\fhas_sent_fin\x18\x06 \x01(\bR\n" +
+	"hasSentFin\"\xa3\x01\n" +
 	"\bAttached\x120\n" +
 	"\x06upload\x18\x01 \x01(\v2\x18.ovgate.v1.ReceiverStateR\x06upload\x12!\n" +
 	"\vincarnation\x18\x82\x01 \x01(\x06R\vincarnation\x12\x15\n" +
@@ -1130,9 +1265,11 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bendpoint\x18\x03 \x01(\tR\bendpoint\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\rR\x04term\"*\n" +
+	"\x04term\x18\x04 \x01(\rR\x04term\"n\n" +
 	"\x06Denied\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"c\n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12&\n" +
+	"\x0efailover_error\x18\xf5\x01 \x01(\tR\rfailoverError\x12\x1a\n" +
+	"\bis_final\x18\xf6\x01 \x01(\bR\aisFinal\"c\n" +
 	"\rReceiverState\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x17\n" +
 	"\ahas_fin\x18\x02 \x01(\bR\x06hasFin\x12!\n" +
@@ -1182,39 +1319,42 @@ func file_ovgate_v1_session_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_session_proto_rawDescData
 }
 
-var file_ovgate_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_ovgate_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_ovgate_v1_session_proto_goTypes = []any{
 	(*Ticket)(nil),           // 0: ovgate.v1.Ticket
 	(*TicketConditions)(nil), // 1: ovgate.v1.TicketConditions
 	(*Target)(nil),           // 2: ovgate.v1.Target
 	(*Open)(nil),             // 3: ovgate.v1.Open
 	(*Attach)(nil),           // 4: ovgate.v1.Attach
-	(*Attached)(nil),         // 5: ovgate.v1.Attached
-	(*Redirect)(nil),         // 6: ovgate.v1.Redirect
-	(*Denied)(nil),           // 7: ovgate.v1.Denied
-	(*ReceiverState)(nil),    // 8: ovgate.v1.ReceiverState
-	(*Opened)(nil),           // 9: ovgate.v1.Opened
-	(*Witnesses)(nil),        // 10: ovgate.v1.Witnesses
-	(*VerdictAnswer)(nil),    // 11: ovgate.v1.VerdictAnswer
-	(*SessionAnswer)(nil),    // 12: ovgate.v1.SessionAnswer
-	(*GatewayAddress)(nil),   // 13: ovgate.v1.GatewayAddress
-	(*Location)(nil),         // 14: ovgate.v1.Location
-	(*Signed)(nil),           // 15: ovgate.v1.Signed
+	(*FailoverRequest)(nil),  // 5: ovgate.v1.FailoverRequest
+	(*Attached)(nil),         // 6: ovgate.v1.Attached
+	(*Redirect)(nil),         // 7: ovgate.v1.Redirect
+	(*Denied)(nil),           // 8: ovgate.v1.Denied
+	(*ReceiverState)(nil),    // 9: ovgate.v1.ReceiverState
+	(*Opened)(nil),           // 10: ovgate.v1.Opened
+	(*Witnesses)(nil),        // 11: ovgate.v1.Witnesses
+	(*VerdictAnswer)(nil),    // 12: ovgate.v1.VerdictAnswer
+	(*SessionAnswer)(nil),    // 13: ovgate.v1.SessionAnswer
+	(*GatewayAddress)(nil),   // 14: ovgate.v1.GatewayAddress
+	(*Location)(nil),         // 15: ovgate.v1.Location
+	(*Signed)(nil),           // 16: ovgate.v1.Signed
 }
 var file_ovgate_v1_session_proto_depIdxs = []int32{
 	2,  // 0: ovgate.v1.Ticket.targets:type_name -> ovgate.v1.Target
 	1,  // 1: ovgate.v1.Ticket.conditions:type_name -> ovgate.v1.TicketConditions
-	14, // 2: ovgate.v1.Target.location:type_name -> ovgate.v1.Location
-	15, // 3: ovgate.v1.Open.ticket:type_name -> ovgate.v1.Signed
-	8,  // 4: ovgate.v1.Attach.download:type_name -> ovgate.v1.ReceiverState
-	8,  // 5: ovgate.v1.Attached.upload:type_name -> ovgate.v1.ReceiverState
-	15, // 6: ovgate.v1.VerdictAnswer.verdict:type_name -> ovgate.v1.Signed
-	13, // 7: ovgate.v1.SessionAnswer.gateways:type_name -> ovgate.v1.GatewayAddress
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	15, // 2: ovgate.v1.Target.location:type_name -> ovgate.v1.Location
+	16, // 3: ovgate.v1.Open.ticket:type_name -> ovgate.v1.Signed
+	9,  // 4: ovgate.v1.Attach.download:type_name -> ovgate.v1.ReceiverState
+	5,  // 5: ovgate.v1.Attach.failover:type_name -> ovgate.v1.FailoverRequest
+	16, // 6: ovgate.v1.FailoverRequest.ticket:type_name -> ovgate.v1.Signed
+	9,  // 7: ovgate.v1.Attached.upload:type_name -> ovgate.v1.ReceiverState
+	16, // 8: ovgate.v1.VerdictAnswer.verdict:type_name -> ovgate.v1.Signed
+	14, // 9: ovgate.v1.SessionAnswer.gateways:type_name -> ovgate.v1.GatewayAddress
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_session_proto_init() }
@@ -1229,7 +1369,7 @@ func file_ovgate_v1_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_session_proto_rawDesc), len(file_ovgate_v1_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

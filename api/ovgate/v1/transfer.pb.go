@@ -661,7 +661,8 @@ type SessionSnapshot struct {
 	MigrationCount uint32           `protobuf:"varint,10,opt,name=migration_count,json=migrationCount,proto3" json:"migration_count,omitempty"`
 	Streams        *StreamsSnapshot `protobuf:"bytes,11,opt,name=streams,proto3" json:"streams,omitempty"`
 	// Absent once the guest's connection has closed.
-	Guest *ConnectionSnapshot `protobuf:"bytes,12,opt,name=guest,proto3" json:"guest,omitempty"`
+	Guest          *ConnectionSnapshot `protobuf:"bytes,12,opt,name=guest,proto3" json:"guest,omitempty"`
+	AllowsFailover bool                `protobuf:"varint,245,opt,name=allows_failover,json=allowsFailover,proto3" json:"allows_failover,omitempty"`
 	// Set in place of attach_key for a published session, which moves only within a machine.
 	PlainClient   *PlainClientSnapshot `protobuf:"bytes,265,opt,name=plain_client,json=plainClient,proto3" json:"plain_client,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -780,6 +781,13 @@ func (x *SessionSnapshot) GetGuest() *ConnectionSnapshot {
 		return x.Guest
 	}
 	return nil
+}
+
+func (x *SessionSnapshot) GetAllowsFailover() bool {
+	if x != nil {
+		return x.AllowsFailover
+	}
+	return false
 }
 
 func (x *SessionSnapshot) GetPlainClient() *PlainClientSnapshot {
@@ -1040,6 +1048,69 @@ func (x *HiddenSilenceSnapshot) GetWasUnreachable() bool {
 	return false
 }
 
+// FailoverTicket is the part of a session that never changes. Its holder signs it, and its client keeps it.
+type FailoverTicket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   *TransferKey           `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// It has no streams and no times. Its guest has only the results of the handshake.
+	Session *SessionSnapshot `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
+	// Serves only the session's age in listings and audit records.
+	StartedUnixMs int64 `protobuf:"varint,3,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailoverTicket) Reset() {
+	*x = FailoverTicket{}
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailoverTicket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailoverTicket) ProtoMessage() {}
+
+func (x *FailoverTicket) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailoverTicket.ProtoReflect.Descriptor instead.
+func (*FailoverTicket) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FailoverTicket) GetKey() *TransferKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *FailoverTicket) GetSession() *SessionSnapshot {
+	if x != nil {
+		return x.Session
+	}
+	return nil
+}
+
+func (x *FailoverTicket) GetStartedUnixMs() int64 {
+	if x != nil {
+		return x.StartedUnixMs
+	}
+	return 0
+}
+
 // StreamsSnapshot is a session.Session.
 type StreamsSnapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1069,7 +1140,7 @@ type StreamsSnapshot struct {
 
 func (x *StreamsSnapshot) Reset() {
 	*x = StreamsSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[11]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1152,7 @@ func (x *StreamsSnapshot) String() string {
 func (*StreamsSnapshot) ProtoMessage() {}
 
 func (x *StreamsSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[11]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1165,7 @@ func (x *StreamsSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamsSnapshot.ProtoReflect.Descriptor instead.
 func (*StreamsSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{11}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamsSnapshot) GetState() uint32 {
@@ -1228,7 +1299,7 @@ type PublishedSnapshot struct {
 
 func (x *PublishedSnapshot) Reset() {
 	*x = PublishedSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[12]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1311,7 @@ func (x *PublishedSnapshot) String() string {
 func (*PublishedSnapshot) ProtoMessage() {}
 
 func (x *PublishedSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[12]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1324,7 @@ func (x *PublishedSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishedSnapshot.ProtoReflect.Descriptor instead.
 func (*PublishedSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PublishedSnapshot) GetInputReservation() uint32 {
@@ -1296,7 +1367,7 @@ type AttachmentSnapshot struct {
 
 func (x *AttachmentSnapshot) Reset() {
 	*x = AttachmentSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[13]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1379,7 @@ func (x *AttachmentSnapshot) String() string {
 func (*AttachmentSnapshot) ProtoMessage() {}
 
 func (x *AttachmentSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[13]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1392,7 @@ func (x *AttachmentSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachmentSnapshot.ProtoReflect.Descriptor instead.
 func (*AttachmentSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AttachmentSnapshot) GetCounter() uint64 {
@@ -1392,7 +1463,7 @@ type DirectionSnapshot struct {
 
 func (x *DirectionSnapshot) Reset() {
 	*x = DirectionSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[14]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1475,7 @@ func (x *DirectionSnapshot) String() string {
 func (*DirectionSnapshot) ProtoMessage() {}
 
 func (x *DirectionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[14]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1488,7 @@ func (x *DirectionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectionSnapshot.ProtoReflect.Descriptor instead.
 func (*DirectionSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{14}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DirectionSnapshot) GetReceiver() *ReceiverSnapshot {
@@ -1455,7 +1526,7 @@ type ReceiverSnapshot struct {
 
 func (x *ReceiverSnapshot) Reset() {
 	*x = ReceiverSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[15]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1538,7 @@ func (x *ReceiverSnapshot) String() string {
 func (*ReceiverSnapshot) ProtoMessage() {}
 
 func (x *ReceiverSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[15]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1551,7 @@ func (x *ReceiverSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiverSnapshot.ProtoReflect.Descriptor instead.
 func (*ReceiverSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReceiverSnapshot) GetOffset() uint64 {
@@ -1534,7 +1605,7 @@ type SenderSnapshot struct {
 
 func (x *SenderSnapshot) Reset() {
 	*x = SenderSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[16]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1617,7 @@ func (x *SenderSnapshot) String() string {
 func (*SenderSnapshot) ProtoMessage() {}
 
 func (x *SenderSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[16]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1630,7 @@ func (x *SenderSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SenderSnapshot.ProtoReflect.Descriptor instead.
 func (*SenderSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SenderSnapshot) GetConfirmedOffset() uint64 {
@@ -1632,7 +1703,7 @@ type ConnectionSnapshot struct {
 
 func (x *ConnectionSnapshot) Reset() {
 	*x = ConnectionSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[17]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1715,7 @@ func (x *ConnectionSnapshot) String() string {
 func (*ConnectionSnapshot) ProtoMessage() {}
 
 func (x *ConnectionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[17]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1728,7 @@ func (x *ConnectionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionSnapshot.ProtoReflect.Descriptor instead.
 func (*ConnectionSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConnectionSnapshot) GetHasSack() bool {
@@ -1806,7 +1877,7 @@ type SendSnapshot struct {
 
 func (x *SendSnapshot) Reset() {
 	*x = SendSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[18]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1889,7 @@ func (x *SendSnapshot) String() string {
 func (*SendSnapshot) ProtoMessage() {}
 
 func (x *SendSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[18]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1902,7 @@ func (x *SendSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendSnapshot.ProtoReflect.Descriptor instead.
 func (*SendSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SendSnapshot) GetUnacknowledged() uint32 {
@@ -1977,7 +2048,7 @@ type ReceiveSnapshot struct {
 
 func (x *ReceiveSnapshot) Reset() {
 	*x = ReceiveSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[19]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2060,7 @@ func (x *ReceiveSnapshot) String() string {
 func (*ReceiveSnapshot) ProtoMessage() {}
 
 func (x *ReceiveSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[19]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2073,7 @@ func (x *ReceiveSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiveSnapshot.ProtoReflect.Descriptor instead.
 func (*ReceiveSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReceiveSnapshot) GetFirst() uint32 {
@@ -2108,7 +2179,7 @@ type FragmentSnapshot struct {
 
 func (x *FragmentSnapshot) Reset() {
 	*x = FragmentSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[20]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2191,7 @@ func (x *FragmentSnapshot) String() string {
 func (*FragmentSnapshot) ProtoMessage() {}
 
 func (x *FragmentSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[20]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2204,7 @@ func (x *FragmentSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentSnapshot.ProtoReflect.Descriptor instead.
 func (*FragmentSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FragmentSnapshot) GetOffset() uint32 {
@@ -2170,7 +2241,7 @@ type GuestWriteSnapshot struct {
 
 func (x *GuestWriteSnapshot) Reset() {
 	*x = GuestWriteSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[21]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2253,7 @@ func (x *GuestWriteSnapshot) String() string {
 func (*GuestWriteSnapshot) ProtoMessage() {}
 
 func (x *GuestWriteSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[21]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2266,7 @@ func (x *GuestWriteSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestWriteSnapshot.ProtoReflect.Descriptor instead.
 func (*GuestWriteSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GuestWriteSnapshot) GetStart() uint32 {
@@ -2315,7 +2386,7 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\x15TransferCapacityQuery\"c\n" +
 	"\x10TransferCapacity\x12,\n" +
 	"\x12free_session_count\x18\x01 \x01(\rR\x10freeSessionCount\x12!\n" +
-	"\fsilent_hosts\x18\x02 \x03(\tR\vsilentHosts\"\xfe\x03\n" +
+	"\fsilent_hosts\x18\x02 \x03(\tR\vsilentHosts\"\xa8\x04\n" +
 	"\x0fSessionSnapshot\x12 \n" +
 	"\ffrozen_at_ns\x18\x01 \x01(\x03R\n" +
 	"frozenAtNs\x12\x16\n" +
@@ -2331,7 +2402,8 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\x0fmigration_count\x18\n" +
 	" \x01(\rR\x0emigrationCount\x124\n" +
 	"\astreams\x18\v \x01(\v2\x1a.ovgate.v1.StreamsSnapshotR\astreams\x123\n" +
-	"\x05guest\x18\f \x01(\v2\x1d.ovgate.v1.ConnectionSnapshotR\x05guest\x12B\n" +
+	"\x05guest\x18\f \x01(\v2\x1d.ovgate.v1.ConnectionSnapshotR\x05guest\x12(\n" +
+	"\x0fallows_failover\x18\xf5\x01 \x01(\bR\x0eallowsFailover\x12B\n" +
 	"\fplain_client\x18\x89\x02 \x01(\v2\x1e.ovgate.v1.PlainClientSnapshotR\vplainClient\"\xf9\x05\n" +
 	"\x13PlainClientSnapshot\x12\x16\n" +
 	"\x06unsent\x18\x01 \x01(\fR\x06unsent\x12\x1f\n" +
@@ -2363,7 +2435,11 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\x15HiddenSilenceSnapshot\x12\"\n" +
 	"\ranswer_age_ns\x18\x01 \x01(\x03R\vanswerAgeNs\x12(\n" +
 	"\x10injection_age_ns\x18\x02 \x01(\x03R\x0einjectionAgeNs\x12'\n" +
-	"\x0fwas_unreachable\x18\x03 \x01(\bR\x0ewasUnreachable\"\x8e\x06\n" +
+	"\x0fwas_unreachable\x18\x03 \x01(\bR\x0ewasUnreachable\"\x98\x01\n" +
+	"\x0eFailoverTicket\x12(\n" +
+	"\x03key\x18\x01 \x01(\v2\x16.ovgate.v1.TransferKeyR\x03key\x124\n" +
+	"\asession\x18\x02 \x01(\v2\x1a.ovgate.v1.SessionSnapshotR\asession\x12&\n" +
+	"\x0fstarted_unix_ms\x18\x03 \x01(\x03R\rstartedUnixMs\"\x8e\x06\n" +
 	"\x0fStreamsSnapshot\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\rR\x05state\x12$\n" +
 	"\x0edeadline_at_ns\x18\x02 \x01(\x03R\fdeadlineAtNs\x12\x16\n" +
@@ -2523,7 +2599,7 @@ func file_ovgate_v1_transfer_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_transfer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ovgate_v1_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_ovgate_v1_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_ovgate_v1_transfer_proto_goTypes = []any{
 	(TransferStepKind)(0),         // 0: ovgate.v1.TransferStepKind
 	(*TransferHello)(nil),         // 1: ovgate.v1.TransferHello
@@ -2537,19 +2613,20 @@ var file_ovgate_v1_transfer_proto_goTypes = []any{
 	(*SessionSnapshot)(nil),       // 9: ovgate.v1.SessionSnapshot
 	(*PlainClientSnapshot)(nil),   // 10: ovgate.v1.PlainClientSnapshot
 	(*HiddenSilenceSnapshot)(nil), // 11: ovgate.v1.HiddenSilenceSnapshot
-	(*StreamsSnapshot)(nil),       // 12: ovgate.v1.StreamsSnapshot
-	(*PublishedSnapshot)(nil),     // 13: ovgate.v1.PublishedSnapshot
-	(*AttachmentSnapshot)(nil),    // 14: ovgate.v1.AttachmentSnapshot
-	(*DirectionSnapshot)(nil),     // 15: ovgate.v1.DirectionSnapshot
-	(*ReceiverSnapshot)(nil),      // 16: ovgate.v1.ReceiverSnapshot
-	(*SenderSnapshot)(nil),        // 17: ovgate.v1.SenderSnapshot
-	(*ConnectionSnapshot)(nil),    // 18: ovgate.v1.ConnectionSnapshot
-	(*SendSnapshot)(nil),          // 19: ovgate.v1.SendSnapshot
-	(*ReceiveSnapshot)(nil),       // 20: ovgate.v1.ReceiveSnapshot
-	(*FragmentSnapshot)(nil),      // 21: ovgate.v1.FragmentSnapshot
-	(*GuestWriteSnapshot)(nil),    // 22: ovgate.v1.GuestWriteSnapshot
-	(*Target)(nil),                // 23: ovgate.v1.Target
-	(*Failure)(nil),               // 24: ovgate.v1.Failure
+	(*FailoverTicket)(nil),        // 12: ovgate.v1.FailoverTicket
+	(*StreamsSnapshot)(nil),       // 13: ovgate.v1.StreamsSnapshot
+	(*PublishedSnapshot)(nil),     // 14: ovgate.v1.PublishedSnapshot
+	(*AttachmentSnapshot)(nil),    // 15: ovgate.v1.AttachmentSnapshot
+	(*DirectionSnapshot)(nil),     // 16: ovgate.v1.DirectionSnapshot
+	(*ReceiverSnapshot)(nil),      // 17: ovgate.v1.ReceiverSnapshot
+	(*SenderSnapshot)(nil),        // 18: ovgate.v1.SenderSnapshot
+	(*ConnectionSnapshot)(nil),    // 19: ovgate.v1.ConnectionSnapshot
+	(*SendSnapshot)(nil),          // 20: ovgate.v1.SendSnapshot
+	(*ReceiveSnapshot)(nil),       // 21: ovgate.v1.ReceiveSnapshot
+	(*FragmentSnapshot)(nil),      // 22: ovgate.v1.FragmentSnapshot
+	(*GuestWriteSnapshot)(nil),    // 23: ovgate.v1.GuestWriteSnapshot
+	(*Target)(nil),                // 24: ovgate.v1.Target
+	(*Failure)(nil),               // 25: ovgate.v1.Failure
 }
 var file_ovgate_v1_transfer_proto_depIdxs = []int32{
 	3,  // 0: ovgate.v1.TransferMessage.key:type_name -> ovgate.v1.TransferKey
@@ -2560,29 +2637,31 @@ var file_ovgate_v1_transfer_proto_depIdxs = []int32{
 	8,  // 5: ovgate.v1.TransferMessage.capacity:type_name -> ovgate.v1.TransferCapacity
 	9,  // 6: ovgate.v1.TransferStore.session:type_name -> ovgate.v1.SessionSnapshot
 	0,  // 7: ovgate.v1.TransferStep.kind:type_name -> ovgate.v1.TransferStepKind
-	23, // 8: ovgate.v1.SessionSnapshot.target:type_name -> ovgate.v1.Target
-	12, // 9: ovgate.v1.SessionSnapshot.streams:type_name -> ovgate.v1.StreamsSnapshot
-	18, // 10: ovgate.v1.SessionSnapshot.guest:type_name -> ovgate.v1.ConnectionSnapshot
+	24, // 8: ovgate.v1.SessionSnapshot.target:type_name -> ovgate.v1.Target
+	13, // 9: ovgate.v1.SessionSnapshot.streams:type_name -> ovgate.v1.StreamsSnapshot
+	19, // 10: ovgate.v1.SessionSnapshot.guest:type_name -> ovgate.v1.ConnectionSnapshot
 	10, // 11: ovgate.v1.SessionSnapshot.plain_client:type_name -> ovgate.v1.PlainClientSnapshot
 	11, // 12: ovgate.v1.PlainClientSnapshot.hidden_silence:type_name -> ovgate.v1.HiddenSilenceSnapshot
-	24, // 13: ovgate.v1.StreamsSnapshot.guest_failure:type_name -> ovgate.v1.Failure
-	15, // 14: ovgate.v1.StreamsSnapshot.to_guest:type_name -> ovgate.v1.DirectionSnapshot
-	15, // 15: ovgate.v1.StreamsSnapshot.to_client:type_name -> ovgate.v1.DirectionSnapshot
-	17, // 16: ovgate.v1.StreamsSnapshot.output:type_name -> ovgate.v1.SenderSnapshot
-	14, // 17: ovgate.v1.StreamsSnapshot.attachment:type_name -> ovgate.v1.AttachmentSnapshot
-	13, // 18: ovgate.v1.StreamsSnapshot.published:type_name -> ovgate.v1.PublishedSnapshot
-	24, // 19: ovgate.v1.AttachmentSnapshot.result:type_name -> ovgate.v1.Failure
-	24, // 20: ovgate.v1.AttachmentSnapshot.cause:type_name -> ovgate.v1.Failure
-	16, // 21: ovgate.v1.DirectionSnapshot.receiver:type_name -> ovgate.v1.ReceiverSnapshot
-	19, // 22: ovgate.v1.ConnectionSnapshot.send:type_name -> ovgate.v1.SendSnapshot
-	20, // 23: ovgate.v1.ConnectionSnapshot.receive:type_name -> ovgate.v1.ReceiveSnapshot
-	22, // 24: ovgate.v1.ConnectionSnapshot.write:type_name -> ovgate.v1.GuestWriteSnapshot
-	21, // 25: ovgate.v1.ReceiveSnapshot.fragments:type_name -> ovgate.v1.FragmentSnapshot
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	3,  // 13: ovgate.v1.FailoverTicket.key:type_name -> ovgate.v1.TransferKey
+	9,  // 14: ovgate.v1.FailoverTicket.session:type_name -> ovgate.v1.SessionSnapshot
+	25, // 15: ovgate.v1.StreamsSnapshot.guest_failure:type_name -> ovgate.v1.Failure
+	16, // 16: ovgate.v1.StreamsSnapshot.to_guest:type_name -> ovgate.v1.DirectionSnapshot
+	16, // 17: ovgate.v1.StreamsSnapshot.to_client:type_name -> ovgate.v1.DirectionSnapshot
+	18, // 18: ovgate.v1.StreamsSnapshot.output:type_name -> ovgate.v1.SenderSnapshot
+	15, // 19: ovgate.v1.StreamsSnapshot.attachment:type_name -> ovgate.v1.AttachmentSnapshot
+	14, // 20: ovgate.v1.StreamsSnapshot.published:type_name -> ovgate.v1.PublishedSnapshot
+	25, // 21: ovgate.v1.AttachmentSnapshot.result:type_name -> ovgate.v1.Failure
+	25, // 22: ovgate.v1.AttachmentSnapshot.cause:type_name -> ovgate.v1.Failure
+	17, // 23: ovgate.v1.DirectionSnapshot.receiver:type_name -> ovgate.v1.ReceiverSnapshot
+	20, // 24: ovgate.v1.ConnectionSnapshot.send:type_name -> ovgate.v1.SendSnapshot
+	21, // 25: ovgate.v1.ConnectionSnapshot.receive:type_name -> ovgate.v1.ReceiveSnapshot
+	23, // 26: ovgate.v1.ConnectionSnapshot.write:type_name -> ovgate.v1.GuestWriteSnapshot
+	22, // 27: ovgate.v1.ReceiveSnapshot.fragments:type_name -> ovgate.v1.FragmentSnapshot
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_transfer_proto_init() }
@@ -2600,14 +2679,14 @@ func file_ovgate_v1_transfer_proto_init() {
 		(*TransferMessage_CapacityQuery)(nil),
 		(*TransferMessage_Capacity)(nil),
 	}
-	file_ovgate_v1_transfer_proto_msgTypes[19].OneofWrappers = []any{}
+	file_ovgate_v1_transfer_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_transfer_proto_rawDesc), len(file_ovgate_v1_transfer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,7 +18,10 @@ const (
 )
 
 func (r *record) getClaim() model.SessionClaim {
-	return model.SessionClaim{Connection: r.ConnectionKey, Session: r.Session.Session, Term: r.Term, InitialSequence: r.InitialSequence}
+	return model.SessionClaim{
+		Connection: r.ConnectionKey, Session: r.Session.Session, Term: r.Term, InitialSequence: r.InitialSequence,
+		IsOrphan: r.state == Resetting, NeedsFence: r.mayBeOvertaken(),
+	}
 }
 
 func (r *record) mayClaim() bool { return r.HasGuest && (r.state == Held || r.state == Resetting) }
@@ -74,7 +77,7 @@ func (table *Table) AnswerQuery(connection Connection) (Answer, model.SessionCla
 // HandleClaimResult takes the answer of the agent at the VM's present location, for its present epoch.
 func (table *Table) HandleClaimResult(vm model.VMID, result model.ClaimResult) {
 	r := table.records[Key{Connection{vm, result.Claim.Connection}, result.Claim.Session}]
-	if r == nil || !r.mayClaim() || result.Claim != r.getClaim() {
+	if r == nil || !r.mayClaim() || result.Claim.GetIdentity() != r.getClaim().GetIdentity() {
 		return
 	}
 	switch result.Outcome {
@@ -88,6 +91,8 @@ func (table *Table) HandleClaimResult(vm model.VMID, result model.ClaimResult) {
 		}
 	case model.ClaimSuperseded:
 		r.handleSuperseded(result)
+	case model.ClaimFenceLost:
+		r.handleLostFence()
 	case model.ClaimEnded, model.ClaimConflict:
 		// An orphan's claims would keep the agent from resetting the later session after its holder's verdict.
 		if result.Outcome == model.ClaimEnded || r.state == Resetting {

@@ -90,9 +90,9 @@ const (
 	EventCommitted
 	// EventAcknowledged follows EventCommitted. The gateway may retire.
 	EventAcknowledged
-	// EventAdopted follows Store. The session continues here, and its guest leg waits for EventGranted.
+	// EventAdopted follows Store or StoreRecovered. The session continues here, and its guest leg waits for EventGranted.
 	EventAdopted
-	// EventDiscarded follows Store. The session stays with its holder.
+	// EventDiscarded follows Store or StoreRecovered. The session stays with its holder.
 	EventDiscarded
 	// EventGranted means that the agent passes the guest leg's packets, and may have dropped earlier ones.
 	EventGranted
@@ -106,6 +106,8 @@ const (
 	EventFollowed
 	// EventOrphaned means that no gateway has the session. The owner resets the guest after EventGranted, and calls Release.
 	EventOrphaned
+	// EventResetCanceled follows EventOrphaned, before its grant. The owner removes the guest leg without a RST.
+	EventResetCanceled
 	// EventRemoved is the last event of a record.
 	EventRemoved
 )
@@ -165,6 +167,8 @@ type record struct {
 	claimCount    uint8
 	// isFenced is set if an agent may have a fence for the session, which then needs a claim at each location.
 	isFenced bool
+	// allowsFailover is set by Protect. isFenceLost lasts from handleLostFence until the record follows a live holder.
+	allowsFailover, isFenceLost bool
 	// isUngranted is set until the first grant of the present term.
 	isUngranted bool
 	// hadTombstone makes a discarded session a tombstone again.
@@ -207,10 +211,11 @@ func (table *Table) FindSession(connection Connection) (key Key, isReserved bool
 func (table *Table) Hold(session Session) { table.addRecord(session, Held) }
 
 func (table *Table) addRecord(session Session, state State) *record {
+	r := &record{Session: session, table: table, state: state}
 	if previous := table.records[session.Key]; previous != nil {
+		r.allowsFailover = previous.allowsFailover
 		previous.unlist()
 	}
-	r := &record{Session: session, table: table, state: state}
 	table.records[r.Key] = r
 	if r.HasGuest {
 		table.connections[r.Connection] = r

@@ -24,6 +24,7 @@ func (r *record) follow(holder model.IncarnationID, term model.Term) {
 	if holder == 0 || r.table.Effects.HasVerdict(holder) {
 		r.handlePeerVerdict()
 	} else {
+		r.isFenceLost = false
 		r.emit(EventFollowed)
 	}
 }

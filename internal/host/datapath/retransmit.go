@@ -126,6 +126,7 @@ func (attached *Attachment) closeRetransmitter() {
 	attached.retransmitSegments(func(r *retransmitter, send snoop.SendFunc) {
 		r.overdue = r.cache.Flush(send)
 		r.isClosed = true
+		attached.countReplaySizeLocked()
 		if r.timer != nil {
 			r.timer.Stop()
 		}

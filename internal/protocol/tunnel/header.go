@@ -7,7 +7,7 @@
 //	12  VM ID (16 bytes)
 //	28  location epoch (8)
 //	36  gateway incarnation (8)
-//	44  hop count (1), reserved (3)
+//	44  hop count (1), ReplayMark (3)
 //	48  the inner IPv4 packet, then optional padding
 //
 // A control message has the O bit, protocol type 0x88B5, no option, and a payload that package mesh defines.
@@ -71,6 +71,7 @@ type Header struct {
 	VM          model.VMID
 	Epoch       model.Epoch
 	Incarnation model.IncarnationID
+	Mark        ReplayMark
 }
 
 // Encode writes the header of a data packet into buffer[:HeaderSize].
@@ -82,7 +83,7 @@ func (header *Header) Encode(buffer []byte) {
 	*(*model.VMID)(buffer[12:]) = header.VM
 	binary.BigEndian.PutUint64(buffer[28:], uint64(header.Epoch))
 	binary.BigEndian.PutUint64(buffer[36:], uint64(header.Incarnation))
-	binary.BigEndian.PutUint32(buffer[hopCountOffset:], uint32(header.HopCount)<<24)
+	binary.BigEndian.PutUint32(buffer[hopCountOffset:], uint32(header.HopCount)<<24|uint32(header.Mark))
 }
 
 // AppendControlHeader appends the header of a control message to buffer.
@@ -113,7 +114,8 @@ func Parse(datagram []byte, header *Header) ([]byte, error) {
 			header.VM = model.VMID(options[4:20])
 			header.Epoch = model.Epoch(binary.BigEndian.Uint64(options[20:]))
 			header.Incarnation = model.IncarnationID(binary.BigEndian.Uint64(options[28:]))
-			header.HopCount = options[hopCountOffset-baseHeaderSize]
+			word = binary.BigEndian.Uint32(options[hopCountOffset-baseHeaderSize:])
+			header.HopCount, header.Mark = uint8(word>>24), ReplayMark(word&(1<<24-1))
 		case word&optionCriticalBit != 0:
 			return nil, ErrUnknownOption
 		}

@@ -30,6 +30,7 @@ func DecodeConnectionKey(encoded uint64) model.ConnectionKey {
 func EncodeSessionClaim(claim model.SessionClaim) *ovgatev1.SessionClaim {
 	return &ovgatev1.SessionClaim{
 		Connection: EncodeConnectionKey(claim.Connection), SessionId: uint64(claim.Session), Term: uint32(claim.Term), InitialSequence: claim.InitialSequence,
+		Progress: EncodeProgress(claim.Progress), IsOrphan: claim.IsOrphan, NeedsFence: claim.NeedsFence,
 	}
 }
 
@@ -37,6 +38,7 @@ func decodeSessionClaim(message *ovgatev1.SessionClaim) model.SessionClaim {
 	return model.SessionClaim{
 		Connection: DecodeConnectionKey(message.GetConnection()), Session: model.SessionID(message.GetSessionId()),
 		Term: model.Term(message.GetTerm()), InitialSequence: message.GetInitialSequence(),
+		Progress: DecodeProgress(message.GetProgress()), IsOrphan: message.GetIsOrphan(), NeedsFence: message.GetNeedsFence(),
 	}
 }
 
@@ -61,7 +63,7 @@ func DecodeSessionClaims(message *ovgatev1.SessionClaims) (id model.VMID, claims
 // EncodeClaimResult converts result to its message.
 func EncodeClaimResult(result model.ClaimResult) *ovgatev1.ClaimResult {
 	return &ovgatev1.ClaimResult{
-		Claim: EncodeSessionClaim(result.Claim), Outcome: ovgatev1.ClaimOutcome(result.Outcome), Holder: uint64(result.Holder), Term: uint32(result.Term),
+		Claim: EncodeSessionClaim(result.Claim.GetIdentity()), Outcome: ovgatev1.ClaimOutcome(result.Outcome), Holder: uint64(result.Holder), Term: uint32(result.Term),
 		WasHolder: result.WasHolder,
 	}
 }

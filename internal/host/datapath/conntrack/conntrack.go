@@ -8,6 +8,7 @@
 // since. One from a file is unverified until the agent hears its gateway.
 //
 // A session may move to another gateway. fence.go decides who holds it, and inquiry.go asks when the record cannot tell.
+// failover.go lets a gateway take a session from a dead holder.
 package conntrack
 
 import (
@@ -20,6 +21,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
+	"github.com/ovgate/ovgate/internal/host/datapath/replay"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -115,6 +117,10 @@ type Table struct {
 	// queryRound counts the calls of ListQueries with an inquiry.
 	queryRound    uint64
 	hasNewInquiry bool
+
+	// replays has the connections that allow failover. replaySize is the sum of their sizes.
+	replays    map[Key]*replay.Record
+	replaySize int
 }
 
 // Len returns the number of connections, including recently closed ones.
@@ -270,6 +276,7 @@ func (table *Table) GetIncarnation(key Key) model.IncarnationID {
 func (table *Table) Sweep() (tickles []Tickle) {
 	table.sweepAborted()
 	table.sweepFences()
+	table.sweepReplays()
 	for key, value := range table.entries {
 		isClosed := value.hasEnded() || value.isDisowned()
 		if (isClosed && value.idleCount > 0) || value.idleCount >= idleSweepCount+maxProbeCount {

@@ -67,7 +67,20 @@ func (table *Table) ApplyClaim(claimant model.IncarnationID, claim model.Session
 		table.openInquiry(key)
 		result.Outcome = model.ClaimConflict
 		return result, nil
+	case claim.NeedsFence && !present.isVerified:
+		// This Table cannot tell whether another gateway has recovered the session.
+		result.Outcome = model.ClaimFenceLost
+		return result, nil
+	case claim.IsOrphan && claimant != present.holder && table.findFailoverRecord(key) != nil:
+		// A live holder either claims the session or denies it, and a dead one's record expires.
+		table.openInquiry(key)
+		result.Outcome = model.ClaimNotRunning
+		return result, nil
 	}
+	if isFenced && !isSameSession {
+		table.removeReplay(key)
+	}
+	table.applyClaimedProgress(key, claim.Progress)
 	if value.flags&flagUnverified != 0 || isFenced && !isSameSession {
 		value = entry{}
 	}

@@ -68,7 +68,7 @@ func (table *Table) ListResets(evidence Evidence) (tickles []Tickle, needsRepeti
 				continue
 			}
 			needsRepetition = true
-			if !table.mayReset(key, evidence) {
+			if table.findFailoverRecord(key) != nil || !table.mayReset(key, evidence) {
 				continue
 			}
 			if value.idleCount == refusedIdleCount {

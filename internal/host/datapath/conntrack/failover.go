@@ -1,0 +1,219 @@
+package conntrack
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/datapath/replay"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
+)
+
+// A connection allows failover while it has a verified fence and a complete replay.Record (journal/failover.md). After its holder's
+// verdict, no packet changes what the guest has. So the record is the state of a frozen session, which any gateway may read, and one may take.
+
+const (
+	// maxReplaySize bounds the bytes in the records of one guest.
+	maxReplaySize = 64 << 20
+	// maxHandoffReplaySize bounds those in a handoff, which prolong the pause.
+	maxHandoffReplaySize = 1 << 20
+)
+
+// HasReplay reports whether TrackGuestReplay needs the segments of a connection.
+func (table *Table) HasReplay(key Key) bool { return table.replays[key] != nil }
+
+// HasReplays reports whether TrackGatewayReplay needs the segments without a mark.
+func (table *Table) HasReplays() bool { return len(table.replays) > 0 }
+
+// GetReplaySize returns the number of bytes that the records hold.
+func (table *Table) GetReplaySize() int { return table.replaySize }
+
+func (table *Table) addReplay(key Key, record *replay.Record) {
+	if table.replays == nil {
+		table.replays = map[Key]*replay.Record{}
+	}
+	table.removeReplay(key)
+	table.replays[key] = record
+	table.replaySize += record.Size()
+}
+
+func (table *Table) removeReplay(key Key) {
+	if record := table.replays[key]; record != nil {
+		table.replaySize -= record.Size()
+		record.Clear()
+		delete(table.replays, key)
+	}
+}
+
+// TrackGatewayReplay takes each segment that the guest receives, after TrackInbound.
+func (table *Table) TrackGatewayReplay(key Key, segment *replay.Segment, mark tunnel.ReplayMark) {
+	record := table.replays[key]
+	if !isFromSocket(segment.Flags) {
+		if record != nil && record.IsEndedBy(segment) {
+			table.removeReplay(key)
+		}
+		return
+	}
+	switch isTracked := record != nil && record.TrackGatewaySegment(segment); {
+	case mark == 0:
+	case isTracked:
+		table.replaySize -= record.Size()
+		record.DiscardBefore(seqnum.Value(mark.GetSequence(uint32(segment.Acknowledgment))))
+		table.replaySize += record.Size()
+	default:
+		// One of the two is from an earlier connection. Without a further claim, the new record grants nothing.
+		table.addReplay(key, replay.NewFromSegment(segment))
+	}
+}
+
+// TrackGuestReplay takes each segment of a connection with HasReplay. The records grow by at most freeSize.
+func (table *Table) TrackGuestReplay(key Key, segment *replay.Segment, freeSize int) {
+	if record := table.replays[key]; record != nil && isFromSocket(segment.Flags) {
+		freeSize = max(0, min(freeSize, maxReplaySize-table.replaySize))
+		table.replaySize -= record.Size()
+		record.TrackGuestSegment(segment, freeSize)
+		table.replaySize += record.Size()
+	}
+}
+
+// applyClaimedProgress follows the grant of a claim. One without progress is for a session that allows no failover, or has ended.
+func (table *Table) applyClaimedProgress(key Key, progress *model.Progress) {
+	switch record := table.replays[key]; {
+	case progress == nil:
+		table.removeReplay(key)
+	case record == nil || !record.Complete(*progress):
+		table.addReplay(key, replay.NewFromProgress(*progress))
+	default:
+		record.WaitStart = 0
+	}
+}
+
+// findFailoverRecord returns nil unless the connection allows failover.
+func (table *Table) findFailoverRecord(key Key) *replay.Record {
+	record := table.replays[key]
+	if record == nil || !record.IsComplete() || !table.fences[key].isVerified {
+		return nil
+	}
+	if value, isTracked := table.entries[key]; !isTracked || value.isDead() {
+		return nil
+	}
+	return record
+}
+
+// QueryFailover describes the record of a session at runningEpoch, for a query that names queryEpoch.
+// With model.FailoverAvailable, ReadReplay returns the bytes.
+func (table *Table) QueryFailover(query model.FailoverQuery, queryEpoch, runningEpoch model.Epoch, hasVerdict func(model.IncarnationID) bool) model.FailoverResult {
+	key := query.Connection
+	record, present := table.findFailoverRecord(key), table.fences[key]
+	result := model.FailoverResult{Holder: present.holder, Term: present.term}
+	switch {
+	case queryEpoch != runningEpoch:
+		return model.FailoverResult{Outcome: model.FailoverNotRunning}
+	case record == nil || present.session != query.Session:
+		return model.FailoverResult{Outcome: model.FailoverNoRecord}
+	case !hasVerdict(present.holder):
+		if present.holder != query.LostHolder {
+			// That gateway may have missed its grant, and then denies the session.
+			table.openInquiry(key)
+		}
+		result.Outcome = model.FailoverHeld
+		return result
+	}
+	size, hasFin, isCovered := record.FindBytes(seqnum.Value(query.Position))
+	if !isCovered {
+		if present.holder == query.LostHolder {
+			table.removeReplay(key) // The guest's reset need not wait.
+		}
+		result.Outcome = model.FailoverDataLost
+		return result
+	}
+	result.Outcome, result.Progress, result.Size, result.HasFin = model.FailoverAvailable, record.GetProgress(), size, hasFin
+	return result
+}
+
+// ReadReplay returns a copy of up to limit of the bytes that QueryFailover has just reported.
+func (table *Table) ReadReplay(query model.FailoverQuery, limit int) []byte {
+	return table.replays[query.Connection].ReadBytes(seqnum.Value(query.Position), limit)
+}
+
+// CommitFailover grants a session to claimant if no gateway has had it since the query that commit relies on. The query's position
+// follows the bytes that claimant has read. encoded is as in ApplyClaim.
+func (table *Table) CommitFailover(claimant model.IncarnationID, query model.FailoverQuery, commit model.FailoverCommit, queryEpoch, runningEpoch model.Epoch,
+	hasVerdict func(model.IncarnationID) bool,
+) (result model.FailoverResult, encoded []byte) {
+	present := table.fences[query.Connection]
+	if queryEpoch == runningEpoch && present.isVerified && present.session == query.Session && present.holder == claimant && present.term == commit.Term {
+		return model.FailoverResult{Outcome: model.FailoverGranted, Holder: claimant, Term: commit.Term}, nil
+	}
+	if result = table.QueryFailover(query, queryEpoch, runningEpoch, hasVerdict); result.Outcome != model.FailoverAvailable {
+		return result, nil
+	}
+	// A batch of the holder's packets may have been on its way to the guest while the verdict arrived.
+	isUnchanged := result.Progress.Received == commit.Progress.Received && result.Progress.Sent == commit.Progress.Sent && result.Progress.Timestamp == commit.Progress.Timestamp
+	if present.term != commit.PreviousTerm || commit.Term <= present.term || !isUnchanged {
+		return model.FailoverResult{Outcome: model.FailoverOutdated, Holder: present.holder, Term: present.term}, nil
+	}
+	claim := model.SessionClaim{Connection: query.Connection, Session: query.Session, Term: commit.Term, InitialSequence: uint32(present.initialSequence), Progress: &commit.Progress}
+	granted, encoded := table.ApplyClaim(claimant, claim, queryEpoch, runningEpoch)
+	if granted.Outcome != model.ClaimGranted {
+		return model.FailoverResult{Outcome: model.FailoverNoRecord}, nil
+	}
+	return model.FailoverResult{Outcome: model.FailoverGranted, Holder: claimant, Term: commit.Term}, encoded
+}
+
+// ExpireFailovers precedes ListResets, which spares the connections that allow failover. It removes the
+// records whose holder has had a verdict for model.FailoverTimeout. now is monotonic and positive.
+func (table *Table) ExpireFailovers(hasVerdict func(model.IncarnationID) bool, now time.Duration) {
+	for key, record := range table.replays {
+		switch {
+		case !hasVerdict(table.entries[key].incarnation):
+			record.WaitStart = 0
+		case record.WaitStart == 0:
+			record.WaitStart = now
+		case now-record.WaitStart >= model.FailoverTimeout:
+			table.removeReplay(key)
+		}
+	}
+}
+
+func (table *Table) sweepReplays() {
+	for key, record := range table.replays {
+		if _, isTracked := table.entries[key]; isTracked {
+			record.Compact()
+		} else {
+			table.removeReplay(key)
+		}
+	}
+	if len(table.replays) == 0 {
+		table.replays = nil
+	}
+}
+
+// EncodeReplays returns the records for a handoff. The smallest get their bytes first.
+func (table *Table) EncodeReplays(now time.Duration) (messages []*ovgatev1.ReplayRecord) {
+	keys := slices.SortedFunc(maps.Keys(table.replays), compareKeys)
+	slices.SortStableFunc(keys, func(left, right Key) int { return table.replays[left].Size() - table.replays[right].Size() })
+	freeSize := maxHandoffReplaySize
+	for _, key := range keys {
+		if record := table.findFailoverRecord(key); record != nil {
+			message := record.Encode(freeSize, now)
+			message.Connection = wire.EncodeConnectionKey(key)
+			messages, freeSize = append(messages, message), max(0, freeSize-record.Size())
+		}
+	}
+	return messages
+}
+
+// DecodeReplays takes the records of a handoff, whose connections the Table has. It skips an invalid one.
+func (table *Table) DecodeReplays(messages []*ovgatev1.ReplayRecord, now time.Duration) {
+	for _, message := range messages {
+		if record := replay.Decode(message, now); record != nil {
+			table.addReplay(wire.DecodeConnectionKey(message.Connection), record)
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package datapath
+
+import (
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/datapath/conntrack"
+	"github.com/ovgate/ovgate/internal/host/datapath/replay"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/protocol/packet"
+)
+
+// maxHostReplaySize bounds the bytes that a host keeps for the failovers of all its guests.
+const maxHostReplaySize = 512 << 20
+
+func describeSegment(described *packet.Packet) replay.Segment {
+	tcp := described.TCP
+	return replay.Segment{
+		Sequence: seqnum.Value(tcp.SequenceNumber()), Acknowledgment: seqnum.Value(tcp.AckNumber()), Flags: tcp.Flags(),
+		Window: tcp.WindowSize(), Timestamp: described.GetTimestampValue(), Payload: tcp.Payload(),
+	}
+}
+
+func (attached *Attachment) trackGatewayReplayLocked(key conntrack.Key, inbound *inboundPacket) {
+	segment := describeSegment(&inbound.Packet)
+	attached.connections.TrackGatewayReplay(key, &segment, inbound.mark)
+	attached.countReplaySizeLocked()
+}
+
+// trackGuestReplay precedes the packet's transmission, so that no gateway acknowledges a byte without a copy.
+func (attached *Attachment) trackGuestReplay(key conntrack.Key, outbound *packet.Packet) {
+	segment := describeSegment(outbound)
+	attached.mutex.Lock()
+	defer attached.mutex.Unlock()
+	attached.connections.TrackGuestReplay(key, &segment, maxHostReplaySize-int(attached.plane.replaySize.Load()))
+	attached.countReplaySizeLocked()
+}
+
+// countReplaySizeLocked follows each change of the records. Those of a disconnected VM do not count.
+func (attached *Attachment) countReplaySizeLocked() {
+	size := attached.connections.GetReplaySize()
+	if attached.retransmitter.isClosed {
+		size = 0
+	}
+	if size != attached.replaySize {
+		attached.plane.replaySize.Add(int64(size - attached.replaySize))
+		attached.replaySize = size
+	}
+}
+
+// EncodeReplayRecords returns the records for the handoff of a disconnected VM.
+func (attached *Attachment) EncodeReplayRecords() []*ovgatev1.ReplayRecord {
+	attached.mutex.Lock()
+	defer attached.mutex.Unlock()
+	return attached.connections.EncodeReplays(attached.plane.getUptime())
+}
+
+func (plane *Plane) hasVerdict(gateway model.IncarnationID) bool {
+	return plane.Mesh.GetVerdict(gateway) != nil
+}
+
+// QueryFailover answers a query about the VM id at epoch, with up to limit of the guest's bytes.
+func (plane *Plane) QueryFailover(id model.VMID, epoch model.Epoch, query model.FailoverQuery, limit int) (result model.FailoverResult, data []byte) {
+	result = plane.decideFailover(id, func(attached *Attachment) model.FailoverResult {
+		result := attached.connections.QueryFailover(query, epoch, attached.Epoch(), plane.hasVerdict)
+		if result.Outcome == model.FailoverAvailable {
+			data = attached.connections.ReadReplay(query, limit)
+		}
+		return result
+	})
+	return result, data
+}
+
+// CommitFailover decides on the commit of gateway for the VM id at epoch. The gateway's ordinary claim follows a grant.
+func (plane *Plane) CommitFailover(gateway model.IncarnationID, id model.VMID, epoch model.Epoch, query model.FailoverQuery, commit model.FailoverCommit) model.FailoverResult {
+	return plane.decideFailover(id, func(attached *Attachment) model.FailoverResult {
+		result, encoded := attached.connections.CommitFailover(gateway, query, commit, epoch, attached.Epoch(), plane.hasVerdict)
+		if encoded != nil {
+			attached.retransmitter.cache.Remove(query.Connection)
+			plane.State.AddConnections(id, encoded)
+		}
+		return result
+	})
+}
+
+// decideFailover calls decide under the locks of decideClaims, unless the VM does not run here.
+func (plane *Plane) decideFailover(id model.VMID, decide func(*Attachment) model.FailoverResult) model.FailoverResult {
+	result := model.FailoverResult{Outcome: model.FailoverNotRunning}
+	attached := plane.GetAttachment(id)
+	if attached == nil {
+		return result
+	}
+	attached.deliveryMutex.Lock()
+	defer attached.deliveryMutex.Unlock()
+	if attached.device == nil {
+		return result
+	}
+	attached.mutex.Lock()
+	defer attached.mutex.Unlock()
+	result = decide(attached)
+	attached.countReplaySizeLocked()
+	attached.requestQueriesLocked()
+	return result
+}
