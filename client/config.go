@@ -32,6 +32,8 @@ type Config struct {
 	Token string `yaml:"token,omitempty"`
 	// Tenant is the default of Target.Tenant.
 	Tenant string `yaml:"tenant,omitempty"`
+	// Failover sets Options.Failover.
+	Failover bool `yaml:"failover,omitempty"`
 }
 
 // DefaultConfigPath returns ovgate/config.yaml in the user's configuration directory.

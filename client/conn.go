@@ -66,6 +66,8 @@ type Conn struct {
 	// current is never nil. It changes only in an open session.
 	current      *connection
 	reattachment reattachment
+	// failover is nil unless Options.Failover is set.
+	failover *failover
 
 	isOpened, canReattach bool
 	isWriteClosed         bool // by CloseWrite or Close
@@ -104,6 +106,9 @@ func newConn(socket net.Conn, tlsConfig *tls.Config, monitor *monitor, info Info
 	conn := &Conn{monitor: monitor, info: info, done: make(chan struct{})}
 	conn.holder.Store(&holder{name: info.Gateway, incarnation: info.Incarnation, endpoint: info.GatewayEndpoint})
 	conn.readable.L, conn.writable.L = &conn.mutex, &conn.mutex
+	if monitor.options.Failover {
+		conn.failover = &failover{}
+	}
 	conn.current = newConnection(conn, socket, tlsConfig, stateReady)
 	return conn
 }

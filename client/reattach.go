@@ -173,7 +173,7 @@ func (conn *Conn) connectHolder(ctx context.Context, gateway *holder, waitForHan
 	if err = c.runHandshake(ctx); err != nil {
 		return nil, err
 	}
-	c.peer = &holder{name: c.getPeerName(), incarnation: gateway.incarnation, endpoint: gateway.endpoint, term: gateway.term}
+	c.peer = &holder{name: c.getPeerName(), incarnation: gateway.incarnation, endpoint: gateway.endpoint, term: gateway.term, isFailover: gateway.isFailover, lostHolder: gateway.lostHolder}
 	return c, nil
 }
 
@@ -205,7 +205,7 @@ func (c *connection) sendAttach() error {
 	conn := c.session
 	conn.mutex.Lock()
 	conn.reattachment.counter++
-	attach := &ovgatev1.Attach{SessionId: conn.id, Counter: conn.reattachment.counter, Download: conn.download.State()}
+	attach := &ovgatev1.Attach{SessionId: conn.id, Counter: conn.reattachment.counter, Download: conn.download.State(), Failover: conn.describeFailover(c.peer)}
 	c.attach, c.statedLimit = attach, conn.download.CreditLimit()
 	conn.mutex.Unlock()
 	if err := frame.SignAttach(attach, c.tls.ConnectionState(), conn.client.getAttachKey()); err != nil {
@@ -239,6 +239,9 @@ func (c *connection) handleAttached(payload []byte) ([]byte, error) {
 	go c.replayStream(state.previous)
 	c.state, c.attach, conn.gatewayTimeoutMillis = stateReplaying, nil, attached.ClientTimeoutMs
 	state.previous, state.backoff, state.startedAt = nil, 0, 0
+	if conn.failover != nil {
+		conn.failover.attempt = nil
+	}
 	conn.holder.Store(&holder{name: c.peer.name, incarnation: attached.Incarnation, endpoint: c.peer.endpoint, term: max(c.peer.term, conn.holder.Load().term)})
 	if onReattach := conn.monitor.options.OnReattach; onReattach != nil {
 		go onReattach(conn)

@@ -33,6 +33,9 @@ type holder struct {
 	term uint32
 	// isUnconfirmed is set for a successor that has not attached the session.
 	isUnconfirmed bool
+	// isFailover is set for a gateway that is asked to recover the session. lostHolder is 0, or the incarnation whose verdict it awaits.
+	isFailover bool
+	lostHolder uint64
 }
 
 func decodeRedirect(payload []byte) (*holder, error) {
@@ -166,6 +169,7 @@ func (c *connection) handleRedirect(payload []byte) error {
 	}
 	if successor.term <= conn.holder.Load().term {
 		// The transfer to this gateway was abandoned, and its tombstone is from an earlier one.
+		c.recordFailoverRefusal(nil)
 		conn.mutex.Unlock()
 		return c.abandonAttach(c.getPeerIncarnation())
 	}
@@ -190,6 +194,9 @@ func (c *connection) handleDenied(payload []byte) error {
 	if err := proto.Unmarshal(payload, &denied); err != nil {
 		return err
 	}
+	c.session.mutex.Lock()
+	c.recordFailoverRefusal(&denied)
+	c.session.mutex.Unlock()
 	return c.abandonAttach(denied.Incarnation)
 }
 

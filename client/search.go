@@ -45,6 +45,8 @@ type searcher struct {
 	responders []string
 	// timeout limits each query. It doubles after an incomplete round.
 	timeout time.Duration
+	// onAnswer, if set, is called concurrently with each gateway that answers.
+	onAnswer func(*ovgatev1.GatewayAddress)
 }
 
 // gatewayList is the gateways of one node's SessionAnswer.
@@ -60,6 +62,13 @@ func newCandidate(gateway *ovgatev1.GatewayAddress) *holder {
 // searchSessions runs beside a watch's queries. A session stays with the watch until a gateway proves that it has it.
 func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 	search := &searcher{monitor: monitor}
+	if monitor.options.Failover {
+		search.onAnswer = func(gateway *ovgatev1.GatewayAddress) {
+			monitor.mutex.Lock()
+			defer monitor.mutex.Unlock()
+			watch.addSuccessor(gateway)
+		}
+	}
 	for roundCount := 0; ; {
 		select {
 		case <-ctx.Done():
@@ -158,6 +167,9 @@ func (search *searcher) runRound(ctx context.Context, holder uint64, seeds []str
 					} else {
 						terms[index] = max(terms[index], trace)
 					}
+				}
+				if search.onAnswer != nil && answer.Witness == gateway.Incarnation {
+					search.onAnswer(gateway)
 				}
 			})
 			mutex.Lock()

@@ -94,6 +94,7 @@ func (app *application) runLogin(ctx context.Context, options loginOptions) erro
 	}
 	config := client.Config{Brokers: options.brokers, Tenant: app.tenant}
 	previous, err := client.LoadConfig(path)
+	config.Failover = previous.Failover
 	if len(config.Brokers) == 0 {
 		if err != nil {
 			return newUsageError("--broker is required, because the configuration file cannot be used: %w", err)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -175,6 +176,9 @@ func (app *application) formatConnectCommand(extraFlags ...string) (sshconfig.Co
 		if flag := app.globalFlags.Lookup(name); flag.Changed {
 			words = append(words, "--"+name, flag.Value.String())
 		}
+	}
+	if app.globalFlags.Changed("failover") {
+		words = append(words, "--failover="+strconv.FormatBool(app.failover))
 	}
 	command, err := sshconfig.NewConnectCommand(append(words, extraFlags...)...)
 	if err != nil {

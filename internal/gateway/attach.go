@@ -31,6 +31,10 @@ func (inc *incarnation) attachSession(conn *clientleg.Conn, client netip.AddrPor
 	if found.Presence == loop.PresenceInTransfer && waitForTransfer(conn, found.Changed) {
 		found = inc.attachments.Find(attach.SessionId)
 	}
+	if attach.Failover != nil && inc.needsRecovery(found, attach.Failover) {
+		inc.failOverSession(conn, client, attach)
+		return
+	}
 	countResult := func(result string) { inc.metrics.reattachments.WithLabelValues(result).Inc() }
 	switch found.Presence {
 	case loop.PresenceHeld:

@@ -107,6 +107,8 @@ func (inc *incarnation) handlePeerMessage(sender *mesh.Peer, message *ovgatev1.M
 		inc.answerGrantRequest(sender, body.GrantRequest)
 	case *ovgatev1.MeshMessage_ClaimResults:
 		inc.handleClaimResults(sender, body.ClaimResults)
+	case *ovgatev1.MeshMessage_FailoverAnswer:
+		inc.recoveries.exchanges.handleAnswer(sender, body.FailoverAnswer)
 	case *ovgatev1.MeshMessage_HolderQuery:
 		inc.answerHolderQuery(sender, body.HolderQuery)
 	case *ovgatev1.MeshMessage_UnknownVm:

@@ -16,6 +16,7 @@ type metrics struct {
 	refusals, closes *prometheus.CounterVec
 	reattachments    *prometheus.CounterVec
 	transfers        *prometheus.CounterVec
+	failovers        *prometheus.CounterVec
 	synFloods        prometheus.Counter
 	healthChecks     prometheus.Counter
 	resumptions      prometheus.Counter
@@ -62,7 +63,9 @@ func newMetrics(registerer prometheus.Registerer, current *atomic.Pointer[incarn
 	closes.WithLabelValues("host_timeout")
 	reattachments := factory.NewCounterVec(newCounterOptions("reattachments", "Client connections that asked to continue a session."), []string{"result"})
 	transfers := factory.NewCounterVec(newCounterOptions("transfers", "Attempts to move a session to or from another gateway."), []string{"result"})
+	failovers := factory.NewCounterVec(newCounterOptions("failovers", "Client connections that asked to recover a session of a lost gateway."), []string{"result"})
 	// The rates of these series need one too.
+	failovers.WithLabelValues("recovered")
 	transfers.WithLabelValues(string(loop.TransferCommitted))
 	reattachments.WithLabelValues("accepted")
 	return &metrics{
@@ -72,6 +75,7 @@ func newMetrics(registerer prometheus.Registerer, current *atomic.Pointer[incarn
 		reattachments: reattachments,
 		transfers:     transfers,
 		healthChecks:  factory.NewCounter(newCounterOptions("health_checks", "Health checks of published services' backends that this process has started.")),
+		failovers:     failovers,
 		synFloods:     factory.NewCounter(newCounterOptions("syn_floods", "Periods of 20 s in which a SYN flood made public connections complete their handshake before replication.")),
 		resumptions:   factory.NewCounter(newCounterOptions("resumed_handshakes", "Client connections that resumed a TLS session of a lost gateway.")),
 		loopDelay: factory.NewHistogram(prometheus.HistogramOpts{

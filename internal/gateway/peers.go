@@ -64,6 +64,7 @@ func (inc *incarnation) newMeshCallbacks() mesh.Callbacks {
 			for _, eventLoop := range inc.loops {
 				eventLoop.NotifyVerdict(model.IncarnationID(verdict.Incarnation))
 			}
+			inc.recoveries.notifyVerdict()
 			inc.peers.changed.Notify()
 			inc.handleSiblingVerdict(verdict)
 		},

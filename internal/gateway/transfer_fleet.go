@@ -96,6 +96,8 @@ func (inc *incarnation) ReportTransfer(result loop.TransferResult, peer model.In
 		inc.planner.finishTransfer(peer, false, inc.getTime())
 	case loop.TransferAdopted:
 		auditTransfer("session_adopt", summary, summary.TransferCount, "predecessor", inc.DescribeGateway(peer).Gateway)
+	case loop.TransferRecovered:
+		auditTransfer("session_failover", summary, summary.TransferCount, "gateway", inc.registration.Name)
 	case loop.TransferRefused:
 		inc.refusalLog.Do(func() { slog.Warn("transfer refused", "holder", peer, "error", cause) })
 	}

@@ -32,7 +32,7 @@ type guestStream struct {
 	clientHolder *adopter
 	// isCovered lasts from a grant with nothing unconfirmed until an agent starts without a handoff.
 	isCovered bool
-	// isRefused is set once an agent has given a final refusal.
+	// isRefused is set once the client has a result, or an agent's final refusal.
 	isRefused     bool
 	nextAttemptAt time.Duration
 	grantedTerms  map[model.Term]bool
@@ -66,8 +66,10 @@ func (s *transferSimulation) hasAgentVerdict(id model.IncarnationID) bool {
 
 func (gateway *adopter) describeGatewaySegment(session *transferredSession, flags header.TCPFlags) *streamSegment {
 	segment := &streamSegment{Segment: replay.Segment{Sequence: session.getSentSequence(), Flags: flags}}
-	if leg := gateway.findLeg(session.key); leg != nil && session.stream != nil && flags == header.TCPFlagAck {
-		segment.Acknowledgment, segment.mark = leg.received, tunnel.NewReplayMark(uint32(leg.confirmed))
+	if leg := gateway.findLeg(session.key); leg != nil && flags == header.TCPFlagAck {
+		if segment.Acknowledgment = leg.received; session.stream != nil {
+			segment.mark = tunnel.NewReplayMark(uint32(leg.confirmed))
+		}
 	}
 	return segment
 }

@@ -108,10 +108,13 @@ func (s *transferSimulation) findGatewayOf(session *transferredSession, states .
 
 // startAdopter leases the lowest address that no gateway has or retains, and whose last gateway's packets have arrived.
 func (s *transferSimulation) startAdopter(m *machine) {
-	address := [4]byte{198, 19, 240, 1}
+	address, quarantine := [4]byte{198, 19, 240, 1}, 5*time.Second
+	if s.allowsFailover {
+		quarantine += model.FailoverTimeout
+	}
 	for slices.ContainsFunc(s.adopters, func(other *adopter) bool {
 		isRetained := slices.ContainsFunc(other.legs, func(leg *transferLeg) bool { return leg.session.key.Gateway == address })
-		return (other.isAlive() || s.now < other.verdictAt+5*time.Second) && (other.ingressAddress == address || isRetained)
+		return (other.isAlive() || s.now < other.verdictAt+quarantine) && (other.ingressAddress == address || isRetained)
 	}) {
 		address[3]++
 	}
@@ -183,7 +186,9 @@ func (s *transferSimulation) endOrFreezeSession(gateway *adopter, leg *transferL
 	case leg.isOpening, leg.isSuspended && session.stream != nil:
 	case s.random.IntN(8) == 0 && !leg.isSuspended:
 		s.sendSegment(gateway, session, header.TCPFlagRst)
-		session.isAbandoned = true
+		if session.isAbandoned = true; session.stream != nil {
+			session.stream.isRefused = true
+		}
 		gateway.removeLeg(session)
 		// The guest's own timeout ends a connection whose RST is lost.
 		s.schedule(3*time.Second, func() { s.closeSocket(session) })

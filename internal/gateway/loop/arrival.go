@@ -108,7 +108,7 @@ func decodeRequest(key transfer.Key, snapshot *ovgatev1.SessionSnapshot) (Reques
 	}
 	request := Request{
 		ID: uint64(key.Session), Tenant: snapshot.Tenant, User: snapshot.User, Service: snapshot.Service, Token: snapshot.Token, Port: key.GuestPort, Client: client,
-		Targets: []Target{{Name: target.Name, VNI: model.VNI(target.Vni), Address: address, Location: location}},
+		Targets: []Target{{Name: target.Name, VNI: model.VNI(target.Vni), Address: address, Location: location}}, AllowsFailover: snapshot.AllowsFailover,
 	}
 	if snapshot.PlainClient == nil {
 		request.AttachKey = (*[ed25519.PublicKeySize]byte)(snapshot.AttachKey)
@@ -158,11 +158,18 @@ func (s *relay) continueStoredSession() {
 	if leg := s.guest; leg != nil {
 		h.leg, leg.holding = leg, h
 		loop.addLeg(leg, &h.target, h.tenant)
+		if s.request.AllowsFailover {
+			leg.protectSession()
+		}
 	} else {
 		s.RecordSummary() // A session that has its result does not call it again.
 	}
 	loop.config.Attachments.removeStored(s, s.machine.CanReattach())
-	loop.transfers.ReportTransfer(TransferAdopted, holder, s.buildSummary(), nil)
+	result := TransferAdopted
+	if holder == 0 {
+		result = TransferRecovered
+	}
+	loop.transfers.ReportTransfer(result, holder, s.buildSummary(), nil)
 	s.ScheduleTimer(loop.now)
 	s.continueClient()
 	if s.guest != nil && s.guest.route.isDeleted() {

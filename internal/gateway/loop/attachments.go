@@ -2,7 +2,6 @@ package loop
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"net/netip"
 	"sync"
@@ -159,7 +158,7 @@ func (found FoundSession) Start(attach *ovgatev1.Attach, conn *clientleg.Conn, c
 	if err != nil {
 		return "", "", err
 	}
-	err = errors.New("the event loop has stopped")
+	err = errStopped
 	s.loop.runTaskAndWait(func() {
 		if err = s.machine.CheckAttach(attach.Counter); err == nil {
 			s.attachClient(leg, attach, client)
@@ -186,6 +185,10 @@ func (s *relay) attachClient(leg clientleg.Leg, attach *ovgatev1.Attach, client 
 	leg.SendControl(attached)
 	s.sendWitnesses()
 	s.machine.Attach(leg, attach, s.loop.now)
+	if s.holding != nil {
+		s.holding.protection.ticketKeyPair = nil
+		s.sendFailoverTicket()
+	}
 	if watchErr != nil {
 		s.evict(session.NewReset(fmt.Sprintf("watch the client's socket: %v", watchErr)), 0)
 	}

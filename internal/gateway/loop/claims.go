@@ -35,7 +35,11 @@ func (all *transfers) flushClaims() {
 }
 
 func (all *transfers) sendClaims(host string, vm model.VMID, epoch model.Epoch, claims []model.SessionClaim) {
-	for chunk := range slices.Chunk(claims, wire.MaxSessionClaimCount) {
+	chunkSize := wire.MaxSessionClaimCount
+	if all.addProgress(vm, claims) {
+		chunkSize = wire.MaxProgressClaimCount
+	}
+	for chunk := range slices.Chunk(claims, chunkSize) {
 		message := &ovgatev1.SessionClaims{VmId: vm[:], Epoch: uint64(epoch)}
 		for _, claim := range chunk {
 			message.Claims = append(message.Claims, wire.EncodeSessionClaim(claim))

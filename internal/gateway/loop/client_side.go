@@ -85,6 +85,11 @@ func (loop *Loop) endSessions() {
 			s.endTransit()
 			continue
 		}
+		if leg := s.guest; leg != nil && leg.isProtected {
+			// The guest gets no RST, so the session can fail over after this incarnation's verdict.
+			s.cancelTransfer()
+			leg.suspendOutput()
+		}
 		s.evict(&ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_GATEWAY_LOST, Message: "the gateway incarnation has ended"}, 0)
 	}
 }

@@ -121,7 +121,8 @@ func (s *relay) canTransfer() bool {
 		return s.machine.ToClient.LastProgress != 0
 	}
 	_, isFinal := s.guest.conn.GetInitialSequence()
-	return isFinal
+	// A second term without a grant could outrank that of a failover.
+	return isFinal && (!s.guest.isProtected || !s.guest.isSuspended)
 }
 
 func (s *relay) prepareTransfer(successor model.IncarnationID) {
@@ -237,21 +238,32 @@ func (s *relay) freezeLegs() {
 	}
 }
 
-func (s *relay) exportSession() *ovgatev1.SessionSnapshot {
-	now, request, target := s.loop.now, &s.request, *s.getTarget()
+// exportIdentity returns the part of a snapshot that a failover ticket has too.
+func (s *relay) exportIdentity() *ovgatev1.SessionSnapshot {
+	request, target := &s.request, *s.getTarget()
+	if leg := s.guest; leg != nil {
+		target.Location = leg.route.location
+	}
 	snapshot := &ovgatev1.SessionSnapshot{
-		FrozenAtNs: int64(now), Tenant: request.Tenant, User: request.User, Service: request.Service, Token: request.Token, ClientEndpoint: request.Client.String(),
-		StartedAtNs: int64(s.startedAt), MigrationCount: s.migrationCount, Streams: s.machine.Export(now),
+		Tenant: request.Tenant, User: request.User, Service: request.Service, Token: request.Token, AllowsFailover: request.AllowsFailover,
+		MigrationCount: s.migrationCount,
+		Target:         &ovgatev1.Target{Name: target.Name, Vni: uint32(target.VNI), Address: target.Address.String(), Location: wire.EncodeLocation(target.Location)},
 	}
 	if request.AttachKey != nil {
 		snapshot.AttachKey = request.AttachKey[:]
-	} else {
+	}
+	return snapshot
+}
+
+func (s *relay) exportSession() *ovgatev1.SessionSnapshot {
+	now, snapshot := s.loop.now, s.exportIdentity()
+	snapshot.FrozenAtNs, snapshot.StartedAtNs, snapshot.ClientEndpoint, snapshot.Streams = int64(now), int64(s.startedAt), s.request.Client.String(), s.machine.Export(now)
+	if s.request.AttachKey == nil {
 		snapshot.PlainClient = clientleg.ExportPlain(s.client)
 	}
 	if leg := s.guest; leg != nil {
-		target.Location, snapshot.Guest = leg.route.location, leg.conn.Export(now)
+		snapshot.Guest = leg.conn.Export(now)
 	}
-	snapshot.Target = &ovgatev1.Target{Name: target.Name, Vni: uint32(target.VNI), Address: target.Address.String(), Location: wire.EncodeLocation(target.Location)}
 	return snapshot
 }
 

@@ -13,10 +13,11 @@ import (
 )
 
 // This file connects a loop to its transfer.Table. departure.go has the holder's side of a transfer,
-// arrival.go the successor's, and claims.go the exchange with the agents.
+// arrival.go the successor's, claims.go the exchange with the agents, and failover.go what a holder's crash needs.
 
 // Fleet is what a Loop needs for transfers. The methods are called from every loop and must not block.
 type Fleet interface {
+	FailoverFleet
 	// SendToGateway retains message, and delivers it at most once.
 	SendToGateway(gateway model.IncarnationID, message *ovgatev1.TransferMessage)
 	SendToHost(name string, message *ovgatev1.MeshMessage)
@@ -46,6 +47,7 @@ const (
 	TransferCanceled  TransferResult = "canceled"
 
 	TransferAdopted   TransferResult = "adopted"
+	TransferRecovered TransferResult = "recovered"
 	TransferRefused   TransferResult = "refused"
 	TransferDiscarded TransferResult = "discarded"
 )
@@ -72,6 +74,7 @@ type holding struct {
 	transferCount uint32
 	// adoptedAt is the time of the last adoption. retryAt is the earliest time of the next attempt to transfer.
 	adoptedAt, retryAt, retryDelay time.Duration
+	protection                     protection
 }
 
 // transfers is the part of a Loop that moves sessions. It implements transfer.Effects.
@@ -194,6 +197,8 @@ func (all *transfers) HandleEvent(key transfer.Key, event transfer.Event) {
 		all.recordSuccessor(h)
 	case transfer.EventOrphaned:
 		all.resetOrphan(h)
+	case transfer.EventResetCanceled:
+		h.releaseLeg()
 	case transfer.EventRemoved:
 		delete(all.holdings, key)
 		all.loop.config.Attachments.setMoved(h, nil)

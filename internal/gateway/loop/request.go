@@ -26,7 +26,9 @@ type Request struct {
 	ID                    uint64
 	Tenant, User, Service string
 	Port                  uint16
-	Client                netip.AddrPort
+	// AllowsFailover has no effect without AttachKey.
+	AllowsFailover bool
+	Client         netip.AddrPort
 	// Token names the token of the session's ticket. It is empty for a published service.
 	Token string
 	// Account paces and meters the session. It is nil for a health check.

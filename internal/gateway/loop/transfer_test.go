@@ -26,6 +26,8 @@ const otherGateway model.IncarnationID = 77
 
 // testFleet records what a loop sends to the other nodes.
 type testFleet struct {
+	// FailoverFleet is nil, since no session here allows failover.
+	FailoverFleet
 	messages     []*ovgatev1.TransferMessage
 	claims       []*ovgatev1.SessionClaims
 	results      []TransferResult

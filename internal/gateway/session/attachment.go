@@ -52,6 +52,11 @@ func (s *Session) EnableReattachment() {
 // CanReattach reports whether the end of the client's connection leaves the session open.
 func (s *Session) CanReattach() bool { return s.attachment.isEnabled }
 
+// GetConfirmedOffset returns the number of the guest's bytes that the client has confirmed.
+func (s *Session) GetConfirmedOffset() frame.Offset {
+	return s.output.SentOffset() - frame.Offset(s.output.UnconfirmedSize())
+}
+
 // IsDetached reports whether the session waits for the client's next connection.
 func (s *Session) IsDetached() bool { return s.isDetached }
 

@@ -57,7 +57,8 @@ func (limits *Limits) GetAccount(tenant string) *Account {
 	return limits.accounts[tenant]
 }
 
-func (limits *Limits) getGuestWindow() int { return cmp.Or(limits.GuestWindow, tcp.InitialWindow) }
+// GetGuestWindow returns the size of a new session's window for its guest.
+func (limits *Limits) GetGuestWindow() int { return cmp.Or(limits.GuestWindow, tcp.InitialWindow) }
 
 // isUnderPressure reports whether sessions must return the window growth that they do not use.
 func (limits *Limits) isUnderPressure() bool { return limits.reserved.Load() > limits.GrowthBudget/8 }

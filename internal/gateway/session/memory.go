@@ -167,7 +167,7 @@ func (s *streams) shrinkClientWindow(size int) error {
 
 // restoreGuestWindow gives the guest's unused window its initial size, and returns the bytes that this has freed.
 func (s *streams) restoreGuestWindow() int {
-	window, initialSize := &s.ToClient.Window, s.account.limits.getGuestWindow()
+	window, initialSize := &s.ToClient.Window, s.account.limits.GetGuestWindow()
 	excess := window.Size() - initialSize
 	if excess == 0 {
 		return 0
@@ -190,5 +190,5 @@ func (s *streams) releaseMemory() {
 
 // countReservedBytes returns an open session's part of the account, without inputReservation.
 func (s *streams) countReservedBytes() int {
-	return s.ToGuest.Window.Size() - frame.InitialCredit + s.ToClient.Window.Size() - s.account.limits.getGuestWindow() + int(s.outputReservation)
+	return s.ToGuest.Window.Size() - frame.InitialCredit + s.ToClient.Window.Size() - s.account.limits.GetGuestWindow() + int(s.outputReservation)
 }

@@ -73,9 +73,17 @@ func (table *Table) DecideRecovered(key Key, outcome model.FailoverOutcome) {
 	case r == nil || r.state != Stored || r.current.peer != 0:
 	case outcome == model.FailoverGranted:
 		r.adopt()
+	case outcome == 0:
+		// An agent that has granted the term expects the guest's reset from this gateway.
+		r.state = Tombstone
+		r.emit(EventDiscarded)
+		r.follow(0, r.Term)
 	default:
-		// An agent that has granted the session expects the guest's reset from this gateway.
-		r.hadTombstone = r.hadTombstone || outcome == 0
 		r.discard()
 	}
+}
+
+// followsSearcher reports whether r, which may be nil, is a tombstone whose holder asks for its own session.
+func (r *record) followsSearcher(sender model.IncarnationID, message Message) bool {
+	return r != nil && r.state == Tombstone && r.current.peer == sender && message.Kind == KindInquiry && message.Holder == 0 && message.Term == r.Term
 }

@@ -81,6 +81,16 @@ func (sender *Sender) PeekNext() []byte {
 	return data[:min(len(data), sender.Credit())]
 }
 
+// ReadSent returns a copy of the bytes from start to end, which must have been sent and not confirmed.
+func (sender *Sender) ReadSent(start, end frame.Offset) ([]byte, error) {
+	if start < sender.confirmed || start > end || end > sender.SentOffset() {
+		return nil, fmt.Errorf("the peer asks for the offsets %d to %d, expected a part of %d to %d", start, end, sender.confirmed, sender.SentOffset())
+	}
+	data := make([]byte, end-start)
+	sender.queue.CopyTo(data, int(start-sender.confirmed))
+	return data, nil
+}
+
 // MarkSent records that the present connection has been given the first size bytes of PeekNext.
 func (sender *Sender) MarkSent(size int) {
 	sender.nextIndex += int32(size)

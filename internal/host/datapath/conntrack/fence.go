@@ -77,7 +77,7 @@ func (table *Table) ApplyClaim(claimant model.IncarnationID, claim model.Session
 		result.Outcome = model.ClaimNotRunning
 		return result, nil
 	}
-	if isFenced && !isSameSession {
+	if record := table.replays[key]; record != nil && record.IsComplete() && !isSameSession {
 		table.removeReplay(key)
 	}
 	table.applyClaimedProgress(key, claim.Progress)

@@ -108,7 +108,8 @@ func (r *Record) Size() int { return r.queue.Len() }
 // guest may reject that RST, but the session has ended, and a failover must not revive it.
 func (r *Record) IsEndedBy(segment *Segment) bool {
 	sent := seqnum.Value(r.progress.Sent)
-	return segment.Flags.Contains(header.TCPFlagSyn) || segment.Flags.Contains(header.TCPFlagRst) && segment.Sequence.InRange(sent-maxAdvance, sent+maxAdvance)
+	// Until the first claim, no fence keeps out a late duplicate of the connection's own SYN.
+	return segment.Flags.Contains(header.TCPFlagSyn) && r.isComplete || segment.Flags.Contains(header.TCPFlagRst) && segment.Sequence.InRange(sent-maxAdvance, sent+maxAdvance)
 }
 
 // TrackGatewaySegment takes each segment that the guest receives, and reports whether it belongs to the connection.

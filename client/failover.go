@@ -1,0 +1,204 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
+)
+
+// When its holder is lost, a session with a failover ticket attaches to a gateway that has answered its search, which recovers the
+// session from the VM's agent (journal/failover.md). After a final refusal or model.FailoverTimeout, it ends as any other.
+
+// failoverRetryDelay is the least time from a gateway's refusal to the next attempt. It doubles up to maxFailoverRetryDelay.
+const (
+	failoverRetryDelay    = 100 * time.Millisecond
+	maxFailoverRetryDelay = 1600 * time.Millisecond
+)
+
+// failover is guarded by its session's mutex. All times are values of readClock.
+type failover struct {
+	// ticket is nil until the holder has sent one.
+	ticket *ovgatev1.Signed
+	// acknowledged is the offset in the last Ack frame. The upload keeps frame.FailoverTailSize bytes before it.
+	acknowledged frame.Offset
+	// attempt is nil unless the session has lost its holder since it was last attached.
+	attempt *failoverAttempt
+}
+
+type failoverAttempt struct {
+	startedAt, retryDelay time.Duration
+	// successorIndex selects the gateway of the next connection.
+	successorIndex int
+	// lastError is the last gateway's explanation. hasFailed is set once no further connection follows.
+	lastError error
+	hasFailed bool
+}
+
+// mayFailOver requires the mutex.
+func (conn *Conn) mayFailOver() bool {
+	state := conn.failover
+	return state != nil && state.ticket != nil && (state.attempt == nil || !state.attempt.hasFailed)
+}
+
+// confirmUpload takes an Ack frame. It requires the mutex.
+func (conn *Conn) confirmUpload(offset frame.Offset) error {
+	if state := conn.failover; state != nil && offset <= conn.upload.SentOffset() {
+		state.acknowledged = max(state.acknowledged, offset)
+		offset -= min(offset, frame.FailoverTailSize)
+	}
+	return conn.upload.Confirm(offset)
+}
+
+// handleFailoverTicket requires the mutex.
+func (conn *Conn) handleFailoverTicket(payload []byte) error {
+	ticket := &ovgatev1.Signed{}
+	err := proto.Unmarshal(payload, ticket)
+	if err == nil && conn.failover != nil {
+		conn.failover.ticket = ticket
+	}
+	return err
+}
+
+// addSuccessor takes a gateway that has answered a search. It requires the monitor's mutex.
+func (watch *watch) addSuccessor(gateway *ovgatev1.GatewayAddress) {
+	isNew := !slices.ContainsFunc(watch.successors, func(known holder) bool { return known.incarnation == gateway.Incarnation })
+	if isNew {
+		watch.successors = append(watch.successors, holder{incarnation: gateway.Incarnation, endpoint: gateway.Endpoint, isFailover: true, lostHolder: watch.incarnation})
+		watch.evidenceChanges.Notify()
+	}
+}
+
+// continueFailover reports whether a session whose holder is lost waits for a failover, and starts the attempt that is due. It requires the monitor's mutex.
+func (watch *watch) continueFailover(c *connection, silence *silence, now time.Duration) (isWaiting bool) {
+	conn, successors := c.session, watch.successors
+	conn.mutex.Lock()
+	// A live holder that denies the session has ended it, unless its predecessor has died during the transfer.
+	isDenied := silence.loss == actionResetDenied
+	if !conn.mayFailOver() || isDenied && !conn.holder.Load().isUnconfirmed {
+		conn.mutex.Unlock()
+		return false
+	}
+	if isDenied {
+		successors = []holder{{name: watch.name, incarnation: watch.incarnation, endpoint: watch.endpoint, isFailover: true}}
+	}
+	attempt := conn.failover.attempt
+	if attempt == nil {
+		attempt = &failoverAttempt{startedAt: now, successorIndex: int(rand.Int32()) / 2}
+		conn.failover.attempt, conn.reattachment.retryAt = attempt, 0
+		time.AfterFunc(silence.addedAt+warningDelay-now, func() { conn.warnIfFailoverWaits(attempt) })
+	}
+	if attempt.hasFailed = now-attempt.startedAt >= model.FailoverTimeout; attempt.hasFailed {
+		// A gateway may have recovered the session without an answer, so no earlier search counts.
+		silence.lostAt = now
+	}
+	isDue := !attempt.hasFailed && len(successors) > 0 && conn.reattachment.cancel == nil && now >= conn.reattachment.retryAt
+	if isDue {
+		attempt.successorIndex++
+	}
+	index := attempt.successorIndex
+	conn.mutex.Unlock()
+	if isDue {
+		c.startReattachment(new(successors[index%len(successors)]))
+	}
+	return true
+}
+
+func (conn *Conn) warnIfFailoverWaits(attempt *failoverAttempt) {
+	conn.mutex.Lock()
+	isWaiting, lastError := conn.failover.attempt == attempt && !conn.isEnding && (conn.current.isSilent || !conn.current.isAttached()), attempt.lastError
+	conn.mutex.Unlock()
+	if !isWaiting || !conn.monitor.takeReattachWarning() {
+		return
+	}
+	attributes := []any{"session", conn.info.SessionID, "gateway", conn.getGatewayName()}
+	if lastError != nil {
+		attributes = append(attributes, "error", lastError)
+	}
+	conn.monitor.options.Logger.Warn("the session's gateway is lost; waiting for another one to take over", attributes...)
+}
+
+// describeFailover returns the request for an Attach frame to gateway, or nil. It requires the mutex.
+func (conn *Conn) describeFailover(gateway *holder) *ovgatev1.FailoverRequest {
+	if !gateway.isFailover {
+		return nil
+	}
+	// The successor needs memory for all of the credit, and its Attached frame states a new one.
+	upload := &conn.upload
+	upload.AddCredit(min(0, upload.UnsentSize()-upload.Credit()))
+	return &ovgatev1.FailoverRequest{
+		Ticket: conn.failover.ticket, LostHolder: gateway.lostHolder, AcknowledgedOffset: uint64(conn.failover.acknowledged),
+		SentOffset: uint64(upload.SentOffset()), CreditLimit: uint64(upload.SentOffset()) + uint64(upload.Credit()), HasSentFin: upload.HasSentFin(),
+	}
+}
+
+// handleResend returns the answer to a Resend frame. It requires the mutex.
+func (c *connection) handleResend(payload []byte) (reply []byte, err error) {
+	start, end, err := frame.ParseResendRequest(payload)
+	if err != nil {
+		return nil, err
+	}
+	if c.attach.GetFailover() == nil {
+		return nil, errors.New("it asked for sent bytes outside a failover")
+	}
+	data, err := c.session.upload.ReadSent(start, end)
+	for chunk := range slices.Chunk(data, frame.MaxControlSize) {
+		reply = append(frame.AppendHeader(reply, frame.TypeResend, len(chunk)), chunk...)
+	}
+	return reply, err
+}
+
+// recordFailoverRefusal takes any other answer to a failover's Attach frame than Attached. denied may be nil. It requires the mutex.
+func (c *connection) recordFailoverRefusal(denied *ovgatev1.Denied) {
+	conn := c.session
+	if c.attach.GetFailover() == nil || conn.failover.attempt == nil {
+		return
+	}
+	attempt := conn.failover.attempt
+	if denied.GetFailoverError() != "" {
+		attempt.lastError, attempt.hasFailed = fmt.Errorf("gateway %s: %s", c.peer.name, denied.FailoverError), denied.IsFinal
+	}
+	attempt.retryDelay = min(max(2*attempt.retryDelay, failoverRetryDelay), maxFailoverRetryDelay)
+	conn.reattachment.retryAt = readClock() + attempt.retryDelay/2 + rand.N(attempt.retryDelay/2)
+}
+
+// explainFailover returns the end of the message for a lost session, which is empty unless it asked for failover.
+func (conn *Conn) explainFailover() string {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	switch state := conn.failover; {
+	case state == nil || !conn.isOpened:
+		return ""
+	case state.ticket == nil:
+		return "; it had sent no failover ticket"
+	case state.attempt == nil:
+		return ""
+	case state.attempt.lastError == nil:
+		return fmt.Sprintf("; no other gateway took over within %v", model.FailoverTimeout)
+	default:
+		return fmt.Sprintf("; failover failed: %v", state.attempt.lastError)
+	}
+}
+
+// leaveLostHolder gives up the connection to a holder that is dead or ending, if the session can then fail over.
+func (conn *Conn) leaveLostHolder(incarnation uint64) (hasLeft bool) {
+	conn.mutex.Lock()
+	c, mayFailOver := conn.current, conn.mayFailOver()
+	isAttached := c.isAttached() && conn.holder.Load().incarnation == incarnation
+	if mayFailOver && isAttached {
+		c.markLost()
+	}
+	conn.mutex.Unlock()
+	if mayFailOver && isAttached {
+		conn.monitor.leaveSubscription(conn)
+		c.startWatch(causeReset)
+	}
+	return mayFailOver
+}
