@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,8 +15,8 @@ import (
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
-// When its holder is lost, a session with a failover ticket attaches to a gateway that has answered its search, which recovers the
-// session from the VM's agent (journal/failover.md). After a final refusal or model.FailoverTimeout, it ends as any other.
+// When its holder is lost, a session with a failover ticket attaches to another gateway, which recovers the session from the VM's agent
+// (journal/failover.md). It first tries one of the holder's witnesses, and then those that answer its search. After a final refusal or model.FailoverTimeout, it ends as any other.
 
 // failoverRetryDelay is the least time from a gateway's refusal to the next attempt. It doubles up to maxFailoverRetryDelay.
 const (
@@ -29,14 +30,17 @@ type failover struct {
 	ticket *ovgatev1.Signed
 	// acknowledged is the offset in the last Ack frame. The upload keeps frame.FailoverTailSize bytes before it.
 	acknowledged frame.Offset
+	// gatewayCount is the number of Conn.gatewayWitnesses that are gateways.
+	gatewayCount int
 	// attempt is nil unless the session has lost its holder since it was last attached.
 	attempt *failoverAttempt
 }
 
 type failoverAttempt struct {
 	startedAt, retryDelay time.Duration
-	// successorIndex selects the gateway of the next connection.
+	// successorIndex selects the gateway of the next connection. hasConnected is set once the first has been started.
 	successorIndex int
+	hasConnected   bool
 	// lastError is the last gateway's explanation. hasFailed is set once no further connection follows.
 	lastError error
 	hasFailed bool
@@ -76,18 +80,37 @@ func (watch *watch) addSuccessor(gateway *ovgatev1.GatewayAddress) {
 	}
 }
 
-// continueFailover reports whether a session whose holder is lost waits for a failover, and starts the attempt that is due. It requires the monitor's mutex.
+// knowsSuccessor reports whether a failover can begin without a search. It requires the mutex.
+func (conn *Conn) knowsSuccessor() bool {
+	return conn.mayFailOver() && conn.failover.gatewayCount > 0 && (conn.failover.attempt == nil || !conn.failover.attempt.hasConnected)
+}
+
+// selectSuccessor returns nil if no gateway is known. It requires the mutexes of the monitor and of conn.
+func (watch *watch) selectSuccessor(conn *Conn, isDenied bool) *holder {
+	index := conn.failover.attempt.successorIndex
+	switch {
+	case isDenied:
+		return &holder{name: watch.name, incarnation: watch.incarnation, endpoint: watch.endpoint, isFailover: true}
+	case len(watch.successors) > 0:
+		return new(watch.successors[index%len(watch.successors)])
+	case conn.knowsSuccessor():
+		if endpoints := strings.Fields(conn.gatewayWitnesses.Value()); len(endpoints) >= conn.failover.gatewayCount {
+			return &holder{endpoint: endpoints[index%conn.failover.gatewayCount], isFailover: true, lostHolder: watch.incarnation}
+		}
+	}
+	return nil
+}
+
+// continueFailover reports whether a session whose holder is lost waits for a failover, and starts the connection that is due. It requires the monitor's mutex.
 func (watch *watch) continueFailover(c *connection, silence *silence, now time.Duration) (isWaiting bool) {
-	conn, successors := c.session, watch.successors
+	conn := c.session
 	conn.mutex.Lock()
 	// A live holder that denies the session has ended it, unless its predecessor has died during the transfer.
 	isDenied := silence.loss == actionResetDenied
 	if !conn.mayFailOver() || isDenied && !conn.holder.Load().isUnconfirmed {
 		conn.mutex.Unlock()
+		silence.defersSearch, silence.isFailingOver = false, false
 		return false
-	}
-	if isDenied {
-		successors = []holder{{name: watch.name, incarnation: watch.incarnation, endpoint: watch.endpoint, isFailover: true}}
 	}
 	attempt := conn.failover.attempt
 	if attempt == nil {
@@ -99,14 +122,18 @@ func (watch *watch) continueFailover(c *connection, silence *silence, now time.D
 		// A gateway may have recovered the session without an answer, so no earlier search counts.
 		silence.lostAt = now
 	}
-	isDue := !attempt.hasFailed && len(successors) > 0 && conn.reattachment.cancel == nil && now >= conn.reattachment.retryAt
-	if isDue {
-		attempt.successorIndex++
+	var successor *holder
+	if !attempt.hasFailed && conn.reattachment.cancel == nil && now >= conn.reattachment.retryAt {
+		successor = watch.selectSuccessor(conn, isDenied)
 	}
-	index := attempt.successorIndex
+	if successor != nil {
+		attempt.successorIndex, attempt.hasConnected = attempt.successorIndex+1, true
+	}
+	silence.isFailingOver = !attempt.hasFailed && (successor != nil || conn.reattachment.cancel != nil)
+	silence.defersSearch = false
 	conn.mutex.Unlock()
-	if isDue {
-		c.startReattachment(new(successors[index%len(successors)]))
+	if successor != nil {
+		c.startReattachment(successor)
 	}
 	return true
 }

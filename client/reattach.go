@@ -166,7 +166,9 @@ func (conn *Conn) connectHolder(ctx context.Context, gateway *holder, waitForHan
 		return nil, err
 	}
 	config := client.newGatewayTLS(gatewayPlan{}, gateway.incarnation, nil)
-	conn.fallback.renewSession(config, gateway.incarnation)
+	if gateway.incarnation != 0 { // Otherwise it may be the fallback ticket's own gateway.
+		conn.fallback.renewSession(config, gateway.incarnation)
+	}
 	config.ServerName = admission.FormatServerName(conn.admissionHint, frame.FormatAttachName(config.ServerName))
 	config.VerifyConnection = func(state tls.ConnectionState) error { return conn.verifyHolder(ctx, gateway, state) }
 	c := newConnection(conn, socket, config, stateAttaching)

@@ -116,6 +116,9 @@ func (inc *incarnation) refreshWitnesses() {
 			}
 		}
 		witnesses.Endpoints = append(witnesses.Endpoints, selectWitnesses(endpoints)...)
+		if role == ovgatev1.Role_ROLE_GATEWAY {
+			witnesses.GatewayCount = uint32(len(witnesses.Endpoints))
+		}
 	}
 	encoded, err := frame.AppendMessage(nil, frame.TypeWitnesses, witnesses)
 	if err != nil {

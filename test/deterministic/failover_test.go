@@ -58,7 +58,9 @@ func (session *transferredSession) readGuestBytes(start, end seqnum.Value) (data
 }
 
 // getSentSequence returns the sequence number of each segment that a gateway sends.
-func (session *transferredSession) getSentSequence() seqnum.Value { return seqnum.Value(session.id) << 23 }
+func (session *transferredSession) getSentSequence() seqnum.Value {
+	return seqnum.Value(session.id) << 23
+}
 
 func (s *transferSimulation) hasAgentVerdict(id model.IncarnationID) bool {
 	return s.vm.agent.verdicts[id]

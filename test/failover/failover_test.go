@@ -14,9 +14,6 @@ import (
 	"github.com/ovgate/ovgate/test/harness"
 )
 
-// crashResetLimit is the promise for a session without failover.
-const crashResetLimit = 5 * time.Second
-
 func TestMain(m *testing.M) {
 	harness.RunGuestProgramIfRequested()
 	os.Exit(m.Run())

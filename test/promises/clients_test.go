@@ -109,7 +109,7 @@ func (r *run) newDelayedClient(delay time.Duration) *client.Client {
 // newSessionClient returns a client that connects to a gateway's host once allowConnection has
 // returned nil, and notes when it begins the connection.
 func (r *run) newSessionClient(allowConnection func(ctx context.Context, host string) error) *client.Client {
-	return r.cluster.NewClient(client.Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+	return r.cluster.NewClient(client.Options{Failover: r.hasFailover, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		host, _, _ := net.SplitHostPort(address)
 		isGateway := network == "tcp" && r.gatewayAddresses[host]
 		if isGateway {

@@ -159,6 +159,8 @@ type history struct {
 	LateTimers         []span
 	MaxSchedulingDelay time.Duration
 
+	HasFailover bool
+
 	Run         span
 	Nodes       []string
 	Sessions    []sessionRecord

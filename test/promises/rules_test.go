@@ -111,6 +111,10 @@ func (c *checker) checkSession(s sessionRecord) {
 	c.checkStreams(s)
 	c.checkEnds(s)
 	c.checkStalls(s, losses)
+	if c.HasFailover {
+		c.checkFailover(s, losses)
+		return
+	}
 	for _, loss := range losses {
 		switch holders := c.listPossibleHolders(s, loss); {
 		case !s.Dial.End.Before(loss.Inner.Start) || len(holders) > 1:
@@ -248,7 +252,7 @@ func (c *checker) checkEnds(s sessionRecord) {
 		c.expect(ruleClientEnd, s.EndTime.Sub(removal.End) <= endLimit, "%s; the VM was removed %s", s, removal)
 	}
 	// A live gateway resets the guest without the agent's record.
-	if !isRemoved && (!c.mayBeUntracked(s) || len(c.findLosses(s, c.getGuestDeadline(s, s.EndTime))) == 0) {
+	if !isRemoved && !c.mayAwaitFailover(s) && (!c.mayBeUntracked(s) || len(c.findLosses(s, c.getGuestDeadline(s, s.EndTime))) == 0) {
 		c.expect(ruleGuestEnd, guest.Result != "", "%s; the guest's connection is still open", s)
 	}
 	switch guest.Result {
@@ -295,7 +299,7 @@ func (c *checker) checkStalls(s sessionRecord, losses []faultRecord) {
 			outages = append(outages, span{loss.Inner.Start, c.findQuorumSilence(s.Gateway, loss.Inner.Start).Add(resetLimit)})
 		}
 	}
-	outages = sortSpans(outages)
+	outages = sortSpans(append(outages, c.listFailoverWaits(losses)...))
 	for _, stall := range stalls {
 		remainder := findLongestRemainder(stall, outages)
 		c.expect(ruleStall, remainder.getDuration() <= stallLimit, "%s; it stalled for %s, %s%s",

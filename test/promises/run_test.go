@@ -57,6 +57,8 @@ type scenario struct {
 	hasUsers bool
 	// hasTransfers records the sessions' moves, and lets faults reach the clients' sockets.
 	hasTransfers bool
+	// hasFailover is client.Options.Failover for the sessions.
+	hasFailover bool
 	// keepsVMs disables the random deletions.
 	keepsVMs bool
 	// hasGuestFaults makes one guest change its MAC address, and another lose a socket.
@@ -141,6 +143,7 @@ func recordHistory(t *testing.T, s scenario) *history {
 		t.FailNow()
 	}
 	r.runWorkload()
+	r.history.HasFailover = s.hasFailover
 	if s.hasTransfers {
 		r.recordTransfers()
 	}

@@ -144,7 +144,7 @@ func dropSocketInput(descriptor uintptr, _ bool) {
 }
 
 var (
-	transferPattern  = regexp.MustCompile(`(?m)^time=(\S+) .* event=session_(?:transfer|adopt) session=(\w+)(.*)$`)
+	transferPattern  = regexp.MustCompile(`(?m)^time=(\S+) .* event=session_(?:transfer|adopt|failover) session=(\w+)(.*)$`)
 	successorPattern = regexp.MustCompile(` successor=(\S+)`)
 	termPattern      = regexp.MustCompile(` term=(\d+)`)
 )

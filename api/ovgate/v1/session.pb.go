@@ -914,8 +914,10 @@ type Witnesses struct {
 	// The highest Revocation.issued_before_unix of a gateway or control node. A client that lacks that
 	// revocation asks a broker before its next session.
 	LatestRevocationUnix int64 `protobuf:"varint,20,opt,name=latest_revocation_unix,json=latestRevocationUnix,proto3" json:"latest_revocation_unix,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The number of endpoints, from the first on, that are gateways. A failover tries these first.
+	GatewayCount  uint32 `protobuf:"varint,245,opt,name=gateway_count,json=gatewayCount,proto3" json:"gateway_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Witnesses) Reset() {
@@ -965,6 +967,13 @@ func (x *Witnesses) GetVerdictCaPem() []byte {
 func (x *Witnesses) GetLatestRevocationUnix() int64 {
 	if x != nil {
 		return x.LatestRevocationUnix
+	}
+	return 0
+}
+
+func (x *Witnesses) GetGatewayCount() uint32 {
+	if x != nil {
+		return x.GatewayCount
 	}
 	return 0
 }
@@ -1283,11 +1292,12 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12*\n" +
 	"\x11client_timeout_ms\x18\x06 \x01(\rR\x0fclientTimeoutMs\x12.\n" +
 	"\x13early_data_accepted\x18\x14 \x01(\bR\x11earlyDataAccepted\x12!\n" +
-	"\fcan_reattach\x18\x15 \x01(\bR\vcanReattach\"\x85\x01\n" +
+	"\fcan_reattach\x18\x15 \x01(\bR\vcanReattach\"\xab\x01\n" +
 	"\tWitnesses\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12$\n" +
 	"\x0everdict_ca_pem\x18\x02 \x01(\fR\fverdictCaPem\x124\n" +
-	"\x16latest_revocation_unix\x18\x14 \x01(\x03R\x14latestRevocationUnix\"\xe9\x01\n" +
+	"\x16latest_revocation_unix\x18\x14 \x01(\x03R\x14latestRevocationUnix\x12$\n" +
+	"\rgateway_count\x18\xf5\x01 \x01(\rR\fgatewayCount\"\xe9\x01\n" +
 	"\rVerdictAnswer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12+\n" +
 	"\averdict\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\averdict\x12%\n" +

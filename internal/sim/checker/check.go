@@ -77,6 +77,7 @@ func Check(input Input) (*Report, error) {
 	checker.measureStalls()
 	checker.measureRecoveries()
 	checker.measureGaps()
+	checker.measureFailovers()
 	checker.checkEvacuations()
 	checker.measureFrames()
 	checker.summarizeClocks()

@@ -28,6 +28,7 @@ type Input struct {
 	// Assignments are all attempts that the gateways accepted.
 	Assignments []Assignment
 	Transfers   []Transfer
+	Verdicts    []Verdict
 	// AddressLeases adds to the uses of ingress addresses that the sessions' records show.
 	AddressLeases []AddressLease
 
@@ -127,8 +128,15 @@ type Transfer struct {
 	SessionID string
 	Successor string
 	// Term identifies the move among those of the session.
-	Term int
-	Time int64
+	Term       int
+	Time       int64
+	IsFailover bool
+}
+
+// Verdict is a node's record of having declared an incarnation of Gateway dead.
+type Verdict struct {
+	Gateway string
+	Time    int64
 }
 
 // AddressLease states that a gateway incarnation held an ingress address at a time.

@@ -196,7 +196,7 @@ func (checker *checker) measureGatewayReset(session *session) (hang string) {
 	fault, faultReport := checker.Faults[session.faultIndex], &checker.report.Faults[session.faultIndex]
 	faultReport.SessionCount++
 	// A limit below the promise is a goal, and missing it is no hang.
-	timeout := max(getTimeout(checker.Workload.Expected.ResetMaxMs, 0), int64(promisedResetTimeout))
+	timeout := max(getTimeout(checker.Workload.Expected.ResetMaxMs, 0), int64(checker.getResetPromise(session)))
 	for _, side := range []record.Side{record.Client, record.Guest} {
 		state, start, maximum := &session.sides[side], fault.Start, &faultReport.ClientResetMaxMs
 		if side == record.Guest {

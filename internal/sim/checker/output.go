@@ -92,6 +92,7 @@ func (report *Report) writeDetails(table io.Writer) {
 	writeDistribution(table, "reconnect", report.Reconnect)
 	writeDistribution(table, "gap of a transfer", report.TransferGap)
 	writeDistribution(table, "gap of a client fault", report.ReattachGap)
+	writeDistribution(table, "failover, from the verdict", report.Failover)
 	writeDistribution(table, "attempts' wait for CPU time", report.AttemptCPUWait)
 	writeDistribution(table, "recovery from a partition, client to guest", report.RecoveryToGuest)
 	writeDistribution(table, "recovery from a partition, guest to client", report.RecoveryToClient)
@@ -119,6 +120,9 @@ func (report *Report) writeDetails(table io.Writer) {
 			fmt.Fprintf(table, "%s of %s at %.1f s ended %d sessions: reset within %s ms at clients and %s ms at guests, reconnected within %s ms\n",
 				fault.Type, fault.Gateway, fault.AtS, fault.SessionCount, fault.ClientResetMaxMs, fault.GuestResetMaxMs, fault.ReconnectMaxMs)
 		}
+		if fault.FailoverCount > 0 {
+			fmt.Fprintf(table, "%s of %s at %.1f s made %d sessions fail over\n", fault.Type, fault.Gateway, fault.AtS, fault.FailoverCount)
+		}
 		if fault.DrainMs > 0 {
 			fmt.Fprintf(table, "%s of %s at %.1f s moved %d sessions: empty after %s ms\n", fault.Type, fault.Gateway, fault.AtS, fault.TransferCount, fault.DrainMs)
 		} else if fault.Type == workload.FaultGatewayRebalance {
@@ -139,6 +143,7 @@ func (report *Report) writeLimits(table io.Writer) {
 	fmt.Fprintf(table, "bulk_catch_up_max_ms\t%s\nconnect_p99_ms\t%s\nreconnect_max_ms\t%s\n", report.BulkCatchUpMaxMs, report.ConnectP99Ms, report.ReconnectMaxMs)
 	fmt.Fprintf(table, "drain_max_ms\t%s\ntransfer_gap_p99_ms\t%s\ntransfer_gap_max_ms\t%s\nreattach_gap_max_ms\t%s\n",
 		report.DrainMaxMs, report.TransferGapP99Ms, report.TransferGapMaxMs, report.ReattachGapMaxMs)
+	fmt.Fprintf(table, "failover_p999_ms\t%s\n", report.FailoverP999Ms)
 	fmt.Fprintf(table, "gateway_memory_per_session_max_kib\t%.1f\n\n", report.GatewayMemoryPerSessionMaxKiB)
 	fmt.Fprintln(table, "phase\tmigrations\tsamples\ttruncated\tdropped\ttypical_stall_ms\tstall_p50_ms\tstall_p99_ms\tstall_max_ms\tunaffected_latency_p99_ms\trefusal_fraction")
 	for _, phase := range report.Phases {

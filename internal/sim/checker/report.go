@@ -57,6 +57,7 @@ type Report struct {
 	TransferGapP99Ms              Milliseconds `json:"transfer_gap_p99_ms"`
 	TransferGapMaxMs              Milliseconds `json:"transfer_gap_max_ms"`
 	ReattachGapMaxMs              Milliseconds `json:"reattach_gap_max_ms"`
+	FailoverP999Ms                Milliseconds `json:"failover_p999_ms"`
 	GatewayMemoryPerSessionMaxKiB float64      `json:"gateway_memory_per_session_max_kib"`
 
 	// ExpectedSampleCount is derived from the session log and includes the dropped samples.
@@ -75,6 +76,7 @@ type Report struct {
 	Reconnect          Distribution   `json:"reconnect"`
 	TransferGap        Distribution   `json:"transfer_gap"`
 	ReattachGap        Distribution   `json:"reattach_gap"`
+	Failover           Distribution   `json:"failover"` // From the verdict.
 	Traffic            Totals         `json:"traffic"`
 	FailedAttempts     map[string]int `json:"failed_attempts"` // By error code.
 	// AttemptCPUWait is the time for which the steps of an attempt waited for a processor.
@@ -155,6 +157,7 @@ type FaultReport struct {
 	ReconnectMaxMs   Milliseconds       `json:"reconnect_max_ms,omitempty"`
 	ReconnectCounts  map[string]int     `json:"reconnects_by_gateway,omitempty"`
 	TransferCount    int                `json:"transfer_count,omitempty"`
+	FailoverCount    int                `json:"failover_count,omitempty"`
 	DrainMs          Milliseconds       `json:"drain_ms,omitempty"`
 }
 
@@ -259,6 +262,8 @@ func (report *Report) applyLimits(definition *workload.Workload) {
 	report.requireSamples("transfer_gap_max_ms", report.TransferGap.Count, expected.TransferGapMaxMs)
 	report.checkDuration("reattach_gap_max_ms", report.ReattachGapMaxMs, expected.ReattachGapMaxMs, never)
 	report.requireSamples("reattach_gap_max_ms", report.ReattachGap.Count, expected.ReattachGapMaxMs)
+	report.checkDuration("failover_p999_ms", report.FailoverP999Ms, expected.FailoverP999Ms, never)
+	report.requireSamples("failover_p999_ms", report.Failover.Count, expected.FailoverP999Ms)
 	report.checkNumber("gateway_memory_per_session_max_kib", report.GatewayMemoryPerSessionMaxKiB, expected.GatewayMemoryPerSessionMaxKiB)
 	for _, limits := range expected.Phases {
 		index := slices.IndexFunc(report.Phases, func(phase PhaseReport) bool { return phase.Phase == limits.Phase })

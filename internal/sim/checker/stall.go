@@ -79,8 +79,8 @@ func (checker *checker) measureStalls() {
 
 // getExcludedTime returns the times that count as no stall of session.
 func (checker *checker) getExcludedTime(session *session) intervalSet {
-	if freezes := session.collectHolderIntervals(checker.freezes); len(freezes)+len(session.vm.partitions) > 0 {
-		return newIntervalSet(session.vm.blackouts, freezes, session.vm.partitions)
+	if freezes, waits := session.collectHolderIntervals(checker.freezes), checker.listFailoverWaits(session); len(freezes)+len(waits)+len(session.vm.partitions) > 0 {
+		return newIntervalSet(session.vm.blackouts, freezes, waits, session.vm.partitions)
 	}
 	return session.vm.blackouts
 }

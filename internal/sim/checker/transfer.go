@@ -48,6 +48,9 @@ func (session *session) getHolder(instant int64) string {
 
 // isHitBy reports whether fault concerns the session, whose first reset was at resetTime.
 func (session *session) isHitBy(fault Fault, resetTime int64) bool {
+	if _, hasFailedOver := session.findFailover(fault); hasFailedOver {
+		return false
+	}
 	source := session.attempt.Gateway
 	for _, transfer := range session.transfers {
 		if time.Duration(transfer.Time-fault.Start).Abs() <= transferUncertainty && (fault.Gateway == source || fault.Gateway == transfer.Successor) {
@@ -80,7 +83,7 @@ func (checker *checker) measureGaps() {
 	report := checker.report
 	for _, session := range checker.sessions {
 		for _, transfer := range session.transfers {
-			if gap, hasFrames := checker.measureGap(session, transfer.Time-int64(gapWindowLead), transfer.Time); hasFrames {
+			if gap, hasFrames := checker.measureGap(session, transfer.Time-int64(gapWindowLead), transfer.Time); hasFrames && !transfer.IsFailover {
 				transferGaps = append(transferGaps, gap)
 				checker.raiseMaximum("transfer_gap_max_ms", &report.TransferGapMaxMs, gap, session)
 			}

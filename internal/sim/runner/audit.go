@@ -32,16 +32,36 @@ func (r *run) readAuditRecords() (assignments []checker.Assignment, transfers []
 	return assignments, transfers, nil
 }
 
+// readVerdicts returns those that this machine's nodes have issued.
+func (r *run) readVerdicts() (verdicts []checker.Verdict, err error) {
+	processes, err := r.cluster.Processes(r.cluster.LocalNames(cluster.RoleGateway, cluster.RoleControl)...)
+	if err != nil {
+		return nil, err
+	}
+	for _, process := range processes {
+		log, err := os.ReadFile(process.LogFile)
+		if err != nil {
+			return nil, err
+		}
+		for line := range strings.Lines(string(log)) {
+			if _, fields, isVerdict := strings.Cut(line, `msg="issuing a verdict`); isVerdict {
+				verdicts = append(verdicts, checker.Verdict{Gateway: getLogField(fields, "gateway"), Time: getLogTime(line)})
+			}
+		}
+	}
+	return verdicts, nil
+}
+
 func appendTransfers(transfers []checker.Transfer, gateway, log string) []checker.Transfer {
 	for line := range strings.Lines(log) {
-		successor := gateway
-		if event := getLogField(line, "event"); event == "session_transfer" {
+		successor, event := gateway, getLogField(line, "event")
+		if event == "session_transfer" {
 			successor = getLogField(line, "successor")
-		} else if event != "session_adopt" {
+		} else if event != "session_adopt" && event != "session_failover" {
 			continue
 		}
 		if term, err := strconv.Atoi(getLogField(line, "term")); err == nil && successor != "" {
-			transfers = append(transfers, checker.Transfer{SessionID: getLogField(line, "session"), Successor: successor, Term: term, Time: getLogTime(line)})
+			transfers = append(transfers, checker.Transfer{SessionID: getLogField(line, "session"), Successor: successor, Term: term, Time: getLogTime(line), IsFailover: event == "session_failover"})
 		}
 	}
 	return transfers

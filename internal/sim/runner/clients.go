@@ -22,6 +22,7 @@ func (r *run) startClients(tokens map[string]string) error {
 		Setup: r.setup, Client: clientConfig, Tokens: tokens, Slots: planSlots(r.workload, r.plan),
 		SourcePrefix: r.cluster.ClientPrefix(), DescriptorLimit: r.layout.descriptorLimit,
 		RoundTrip: workload.Milliseconds(r.workload.ClientNetwork.RoundTripMs), IsInterruptible: slices.ContainsFunc(r.workload.Faults, workload.Fault.InterruptsClients),
+		Failover: r.workload.Sessions.Failover,
 	}
 	config.Public = r.describePublicNetwork()
 	if r.share != nil {

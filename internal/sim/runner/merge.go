@@ -105,6 +105,7 @@ func mergeInput(merged *checker.Input, other checker.Input) {
 	merged.HostOutages = append(merged.HostOutages, other.HostOutages...)
 	merged.Assignments = append(merged.Assignments, other.Assignments...)
 	merged.Transfers = append(merged.Transfers, other.Transfers...)
+	merged.Verdicts = append(merged.Verdicts, other.Verdicts...)
 	for _, fault := range other.Faults {
 		merged.Faults = mergeFault(merged.Faults, fault)
 	}

@@ -49,6 +49,12 @@ func (r *run) buildCheckerInput(final finalState) (checker.Input, error) {
 	if err != nil {
 		return checker.Input{}, fmt.Errorf("read the gateways' audit records: %w", err)
 	}
+	var verdicts []checker.Verdict
+	if r.workload.Sessions.Failover {
+		if verdicts, err = r.readVerdicts(); err != nil {
+			return checker.Input{}, fmt.Errorf("read the nodes' verdicts: %w", err)
+		}
+	}
 	history := r.history
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
@@ -56,7 +62,7 @@ func (r *run) buildCheckerInput(final finalState) (checker.Input, error) {
 		Workload: r.workload, Machines: []checker.Machine{{RecordDirectory: r.setup.RecordDirectory}}, Timeline: r.timeline,
 		Pauses: history.pauses, Faults: history.faults, AddressLeases: r.monitor.leases, Violations: history.violations,
 		LeakedSessions: final.gatewaySessionCount + final.guestConnectionCount, LeakedAddresses: final.leakedAddressCount,
-		FailedMigrations: history.failedMigrations, HostOutages: history.hostOutages, Assignments: assignments, Transfers: transfers, Resources: figures,
+		FailedMigrations: history.failedMigrations, HostOutages: history.hostOutages, Assignments: assignments, Transfers: transfers, Verdicts: verdicts, Resources: figures,
 	}
 	if sessionCount := r.workload.Sessions.ConcurrentCount; sessionCount > 0 {
 		growthBytes := r.monitor.peakMemory.getTotalBytes() - r.monitor.baselineMemory.getTotalBytes()

@@ -51,6 +51,7 @@ type ClientsConfig struct {
 	// RoundTrip is added between the clients and the fleet. InterruptSessions needs IsInterruptible.
 	RoundTrip       time.Duration
 	IsInterruptible bool
+	Failover        bool
 }
 
 // Progress summarizes the clients' state.

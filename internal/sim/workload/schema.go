@@ -163,6 +163,8 @@ type Sessions struct {
 	CloseModes           CloseModes `yaml:"close_modes"`
 	Reconnect            Reconnect  `yaml:"reconnect"`
 	Kinds                []Kind     `yaml:"kinds"`
+	// Failover is client.Options.Failover for every session that is not a published service's.
+	Failover bool `yaml:"failover"`
 }
 
 // FindKind returns the index of the kind with the given name, or -1.
@@ -382,6 +384,7 @@ type Expected struct {
 	TransferGapP99Ms              *float64        `yaml:"transfer_gap_p99_ms"`
 	TransferGapMaxMs              *float64        `yaml:"transfer_gap_max_ms"`
 	ReattachGapMaxMs              *float64        `yaml:"reattach_gap_max_ms"`
+	FailoverP999Ms                *float64        `yaml:"failover_p999_ms"`
 	GatewayMemoryPerSessionMaxKiB *float64        `yaml:"gateway_memory_per_session_max_kib"`
 	Phases                        []ExpectedPhase `yaml:"phases"`
 }

@@ -1,0 +1,154 @@
+package failover
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/test/duplex"
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+// The frozen holder never learns of the deletion.
+func TestDeletedTokenPreventsFailover(t *testing.T) {
+	t.Parallel()
+	fleet := startFleet(t, 2)
+	kept := fleet.openSession("gateway-0")
+	token := harness.DecodeRows[struct{ Name, Secret string }](t, fleet.RunOvgate("token", "create", "--tenant", "demo", "--user", "alice", "--output", "json"))[0]
+	fleet.Dialer = fleet.Dialer.WithToken(token.Secret)
+	revoked := fleet.openSession("gateway-0")
+	// No gateway takes a session before the deletion.
+	fleet.RunOvgate("gateway", "drain", "gateway-1")
+	fleet.RunSim("node", "freeze", "gateway-0")
+	fleet.RunOvgate("token", "delete", token.Name)
+	fleet.RunOvgate("gateway", "undrain", "gateway-1")
+	duplex.RequireClientResets(t, revoked, client.CodeGatewayLost, time.Now(), 2*duplex.Timeout)
+	requireMessage(t, revoked, "the token has been deleted")
+	fleet.requireFailover(kept, "gateway-0")
+}
+
+// The holder has acknowledged the guest's bytes, which no restarted agent has.
+func TestLostRecordEndsTheSessionWithoutEOF(t *testing.T) {
+	t.Parallel()
+	fleet := startFleet(t, 2, "--standalone-agents")
+	restartAgent := func() {
+		requireSuccess(t, syscall.Kill(fleet.GetNode("host-0").PID, syscall.SIGKILL))
+		harness.WaitUntil(t, harness.IOTimeout, func() error {
+			if pid := fleet.GetNode("host-0").PID; pid != 0 {
+				return fmt.Errorf("the agent still runs as process %d", pid)
+			}
+			return nil
+		})
+		fleet.RunSim("node", "start", "host-0")
+	}
+	idle, blocked := fleet.openSession("gateway-0"), fleet.openSession("gateway-0")
+	requireSuccess(t, blocked[0].EnterState(duplex.Blocked))
+
+	// The holder's claim completes the new record, which lacks only the earlier bytes.
+	restartAgent()
+	duplex.RequireExchange(t, idle...)
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		if count := harness.SumMetric(t, fleet.GetNode("host-0"), "ovgate_host_session_claims_total", `outcome="granted"`); count < 2 {
+			return fmt.Errorf("the agent has granted %v claims, expected 2", count)
+		}
+		return nil
+	})
+	start := time.Now()
+	fleet.RunSim("node", "kill", "gateway-0")
+	duplex.RequireClientResets(t, blocked, client.CodeGatewayLost, start, 2*duplex.Timeout)
+	requireMessage(t, blocked, "lacks bytes")
+	duplex.RequireGuestResets(t, blocked, start, 2*duplex.Timeout)
+	fleet.requireFailover(idle, "gateway-0")
+
+	// Without such a claim, the state file's fence grants nothing.
+	fleet.RunSim("node", "start", "gateway-0")
+	fleet.RunOvgate("gateway", "drain", "gateway-0")
+	fleet.RunSim("node", "kill", "gateway-1")
+	restartAgent()
+	fleet.RunOvgate("gateway", "undrain", "gateway-0")
+	duplex.RequireClientResets(t, idle, client.CodeGatewayLost, time.Now(), 2*duplex.Timeout)
+	requireMessage(t, idle, "no record")
+}
+
+func TestReleasedNodesEndTheSessionAsWithoutFailover(t *testing.T) {
+	t.Parallel()
+	simulator := filepath.Join(harness.BuildRelease(t), "ovgate-sim")
+	for node, expected := range map[string]string{"gateway-0": "no failover ticket", "host-0": "too old"} {
+		t.Run(node, func(t *testing.T) {
+			t.Parallel()
+			fleet := startFleet(t, 2)
+			fleet.RequireMigration(fleet.Guest.Name, 50*time.Millisecond, "--to", "host-1")
+			fleet.RunSim("node", "kill", node)
+			_, err := harness.Run(fleet.NewCommand(simulator, "--dir", fleet.Directory, "node", "start", node))
+			requireSuccess(t, err)
+			sessions := fleet.OpenEachState("gateway-0")
+			fleet.RequireMigration(fleet.Guest.Name, 50*time.Millisecond, "--to", "host-0")
+			duplex.RequireExchange(t, sessions...)
+			start := time.Now()
+			fleet.RunSim("node", "kill", "gateway-0")
+			duplex.RequireClientResets(t, sessions, client.CodeGatewayLost, start, duplex.Timeout)
+			duplex.RequireGuestResets(t, sessions, start, duplex.Timeout)
+			requireMessage(t, sessions, expected)
+		})
+	}
+}
+
+// The only gateway returns after the warning.
+func TestConnectWarnsWhileItWaits(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, "--controls", "1", "--gateways", "1", "--hosts", "3")
+	cluster.RunSim("vm", "create", "web")
+	config, err := client.LoadConfig(cluster.ConfigFile)
+	requireSuccess(t, err)
+	config.Failover = true
+	path := filepath.Join(t.TempDir(), "config.yaml")
+	requireSuccess(t, config.Save(path))
+
+	type process struct {
+		input          io.WriteCloser
+		output, errors *bufio.Reader
+		wait           func() error
+	}
+	requireEcho := func(p process, line string) {
+		_, writeErr := io.WriteString(p.input, line)
+		if echo, err := p.output.ReadString('\n'); echo != line {
+			t.Fatalf("the echo is %q, expected %q: %v", echo, line, errors.Join(writeErr, err))
+		}
+	}
+	startConnect := func(flags ...string) process {
+		command := cluster.NewOvgateCommand(append(flags, "connect", "web", fmt.Sprint(harness.EchoPort))...)
+		input, inputErr := command.StdinPipe()
+		output, outputErr := command.StdoutPipe()
+		messages, messagesErr := command.StderrPipe()
+		requireSuccess(t, errors.Join(inputErr, outputErr, messagesErr, command.Start()))
+		for _, pipe := range []io.Reader{output, messages} {
+			requireSuccess(t, pipe.(*os.File).SetReadDeadline(time.Now().Add(6*harness.IOTimeout)))
+		}
+		p := process{input, bufio.NewReader(output), bufio.NewReader(messages), command.Wait}
+		requireEcho(p, "before\n")
+		return p
+	}
+	waiting, overridden := []process{startConnect("--failover"), startConnect("--config", path)}, startConnect("--config", path, "--failover=false")
+	cluster.RunSim("node", "kill", "gateway-0")
+	if messages, _ := io.ReadAll(overridden.errors); overridden.wait() == nil || !strings.Contains(string(messages), "gateway_lost") {
+		t.Errorf("stderr is %q with --failover=false, expected gateway_lost", messages)
+	}
+	for _, p := range waiting {
+		if line, err := p.errors.ReadString('\n'); !strings.Contains(line, "waiting for another one") {
+			t.Fatalf("stderr is %q, expected a warning: %v", line, err)
+		}
+	}
+	cluster.RunSim("node", "start", "gateway-0")
+	for _, p := range waiting {
+		requireEcho(p, "after\n")
+		requireSuccess(t, errors.Join(p.input.Close(), p.wait()))
+	}
+}
