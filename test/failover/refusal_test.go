@@ -2,6 +2,7 @@ package failover
 
 import (
 	"bufio"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -22,13 +23,17 @@ func TestDeletedTokenPreventsFailover(t *testing.T) {
 	t.Parallel()
 	fleet := startFleet(t, 2)
 	kept := fleet.openSession("gateway-0")
-	token := harness.DecodeRows[struct{ Name, Secret string }](t, fleet.RunOvgate("token", "create", "--tenant", "demo", "--user", "alice", "--output", "json"))[0]
-	fleet.Dialer = fleet.Dialer.WithToken(token.Secret)
+	var created struct {
+		Token  struct{ Name string }
+		Secret string
+	}
+	requireSuccess(t, json.Unmarshal([]byte(fleet.RunOvgate("token", "create", "--tenant", "demo", "--user", "alice", "--output", "json")), &created))
+	fleet.Dialer = fleet.Dialer.WithToken(created.Secret)
 	revoked := fleet.openSession("gateway-0")
 	// No gateway takes a session before the deletion.
 	fleet.RunOvgate("gateway", "drain", "gateway-1")
 	fleet.RunSim("node", "freeze", "gateway-0")
-	fleet.RunOvgate("token", "delete", token.Name)
+	fleet.RunOvgate("token", "delete", created.Token.Name)
 	fleet.RunOvgate("gateway", "undrain", "gateway-1")
 	duplex.RequireClientResets(t, revoked, client.CodeGatewayLost, time.Now(), 2*duplex.Timeout)
 	requireMessage(t, revoked, "the token has been deleted")

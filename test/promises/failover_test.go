@@ -51,9 +51,7 @@ func (c *checker) checkFailover(s sessionRecord, losses []faultRecord) {
 	hasGuestEnded := guest.Result != "" && guest.Result != resultReset && guest.Time.Before(s.EndTime) || c.isRemovedBy(s.VM, s.EndTime)
 	// A handoff carries only a part of a large backlog.
 	hasMovedBacklog := strings.Contains(s.Detail, "lacks bytes") && slices.ContainsFunc(c.pauses[s.VM], span{s.Dial.End, s.EndTime}.overlaps)
-	if !isNew && !hasGuestEnded && !hasMovedBacklog {
-		c.expect(ruleFailover, client.Code(s.Result) != client.CodeGatewayLost, "%s; %s; %s", s, loss, guest)
-	}
+	c.expect(ruleFailover, client.Code(s.Result) != client.CodeGatewayLost || isNew || hasGuestEnded || hasMovedBacklog, "%s; %s; %s", s, loss, guest)
 }
 
 // mayAwaitFailover reports whether the run has ended before the agent had to reset the guest of s.

@@ -21,7 +21,7 @@ const (
 	// maxReplaySize bounds the bytes in the records of one guest.
 	maxReplaySize = 64 << 20
 	// maxHandoffReplaySize bounds those in a handoff, which prolong the pause.
-	maxHandoffReplaySize = 1 << 20
+	maxHandoffReplaySize = 4 << 20
 )
 
 // HasReplay reports whether TrackGuestReplay needs the segments of a connection.
