@@ -214,7 +214,7 @@ func (conn *Conn) explainFailover() string {
 	}
 }
 
-// leaveLostHolder gives up the connection to a holder that is dead or ending, if the session can then fail over.
+// leaveLostHolder gives up the connection to a holder that is dead and still reaches the client, if the session can then fail over.
 func (conn *Conn) leaveLostHolder(incarnation uint64) (hasLeft bool) {
 	conn.mutex.Lock()
 	c, mayFailOver := conn.current, conn.mayFailOver()
@@ -226,6 +226,20 @@ func (conn *Conn) leaveLostHolder(incarnation uint64) (hasLeft bool) {
 	if mayFailOver && isAttached {
 		conn.monitor.leaveSubscription(conn)
 		c.startWatch(causeReset)
+	}
+	return mayFailOver
+}
+
+// leaveEndingGateway takes a Reset frame with gateway_lost, also as the answer to an Attach frame. An
+// incarnation that ends leaves the guest of a session with failover open, so that session continues.
+func (c *connection) leaveEndingGateway() (hasLeft bool) {
+	conn := c.session
+	conn.mutex.Lock()
+	mayFailOver := conn.mayFailOver()
+	conn.mutex.Unlock()
+	if mayFailOver {
+		// The receiving goroutine then finds the connection reset.
+		c.transport.Close()
 	}
 	return mayFailOver
 }

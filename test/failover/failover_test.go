@@ -191,3 +191,17 @@ func TestFailoverWaitsForTheControlPlane(t *testing.T) {
 	fleet.requireFailover(sessions, "gateway-0")
 	duplex.RequireClose(t, sessions...)
 }
+
+// The clients reach only their gateway, which hears no node and ends its own incarnation.
+func TestSessionsOutlastAGatewayThatEndsItself(t *testing.T) {
+	t.Parallel()
+	fleet := startFleet(t, 2)
+	sessions := fleet.OpenEachState("gateway-0")
+	plain := []*duplex.Session{fleet.Guest.OpenThrough(fleet.NewClient(client.Options{}), "gateway-0")}
+	fleet.RunSim("fault", "partition", "gateway-0,clients", "gateways,hosts,controls")
+	duplex.RequireClientResets(t, plain, client.CodeGatewayLost, time.Now(), 2*duplex.Timeout)
+	fleet.RunSim("fault", "heal")
+	requireSuccess(t, sessions[0].Exchange(2*duplex.Timeout))
+	duplex.RequireExchange(t, sessions...)
+	duplex.RequireClose(t, sessions...)
+}
