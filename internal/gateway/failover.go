@@ -192,6 +192,8 @@ func (inc *incarnation) recoverSession(conn *clientleg.Conn, client netip.AddrPo
 		return errStarting
 	case status.isDraining():
 		return errDraining
+	case !inc.mesh.DoControlsRetainAddresses():
+		return finalError{errors.New("a control node is too old to keep the session's ingress address leased")}
 	}
 	if err := inc.recoveries.addSession(attach.SessionId, inc.gate.capacity-status.sessionCount); err != nil {
 		return err

@@ -86,7 +86,7 @@ func TestLostRecordEndsTheSessionWithoutEOF(t *testing.T) {
 func TestReleasedNodesEndTheSessionAsWithoutFailover(t *testing.T) {
 	t.Parallel()
 	simulator := filepath.Join(harness.BuildRelease(t), "ovgate-sim")
-	for node, expected := range map[string]string{"gateway-0": "no failover ticket", "host-0": "too old"} {
+	for node, expected := range map[string]string{"gateway-0": "no failover ticket", "host-0": "too old", "control-0": "too old"} {
 		t.Run(node, func(t *testing.T) {
 			t.Parallel()
 			fleet := startFleet(t, 2)
@@ -100,7 +100,9 @@ func TestReleasedNodesEndTheSessionAsWithoutFailover(t *testing.T) {
 			start := time.Now()
 			fleet.RunSim("node", "kill", "gateway-0")
 			duplex.RequireClientResets(t, sessions, client.CodeGatewayLost, start, duplex.Timeout)
-			duplex.RequireGuestResets(t, sessions, start, duplex.Timeout)
+			if node != "control-0" { // A current agent waits for another attempt.
+				duplex.RequireGuestResets(t, sessions, start, duplex.Timeout)
+			}
 			requireMessage(t, sessions, expected)
 		})
 	}

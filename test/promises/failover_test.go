@@ -7,14 +7,13 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/model"
 )
 
 const (
 	ruleFailover      = "Failover: a session outlasts its gateway"
 	ruleFailoverReset = "Failover: a session that does not continue is reset within 40 s"
 
-	failoverResetLimit = resetLimit + model.FailoverTimeout + resetLimit
+	failoverResetLimit = 40 * time.Second
 )
 
 // TestFailoverKeepsPromises loses gateways in every way while VMs migrate. All clients have failover.
