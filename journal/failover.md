@@ -70,8 +70,6 @@ A killed gateway's clients have about 2.6 s from the missed heartbeat to the ver
 
 So 20,000 need about 100 core-seconds, half of them in the simulated clients. In the 4.6 s until the goal, that is 22 cores, and 2,500 sessions on 4 cores are the same load as 20,000 on 32. The goal was not measured at its size. On 4 cores, 20,000 clients poll four times a second until they have a witness's answer, which alone exceeds the machine, and no handshake ends within its timeout.
 
-SHARED
-
 With real ssh, scp and pgbench, the longest stall of two kills was 3.15 s, of which the verdict takes 3.1 s. A Linux guest with BBR was back at its previous rate in the first or second second after the verdict, for downloads of 0.3 to 400 MB/s and with 1% loss. The snapshot describes the crash as a pause, so the existing repair of its timers applies.
 
 ## Cost without failover
