@@ -74,7 +74,7 @@ With real ssh, scp and pgbench, the longest stall of two kills was 3.15 s, of wh
 
 ## Cost without failover
 
-COST
+A session without failover has no ticket, no replay record and no extra message. Each of its packets costs the agent and the gateway a few more comparisons. `BenchmarkPacketAndReply` allocates nothing, as before. Eight alternating runs on the loaded machine took 12 to 30 µs without this change and 15 to 28 µs with it, so they cannot show a difference of a few percent.
 
 ## Revocation
 
