@@ -51,7 +51,7 @@ The design stored only contiguous bytes. But a full device queue loses a guest's
 
 Four other failures were faults of the model or its checks. It changed a query that the network then delivered again. It let a client revive a session whose result it had. It leased an address again after 5 s. And it expected a failover after a successor had died before its first grant: the fence then names a live gateway, and the session is lost.
 
-SAFEGUARDS
+With `-safeguards`, the default 40 seeds detect the removal of five rules: the verdict, the verified fence, the coverage of the client's position, and the postponed reset and tombstone. They miss three others, which have unit tests in `conntrack`: the unchanged record, the restarted wait, and the claim that needs a fence.
 
 The end-to-end tests then passed at their first run. `test/promises` found one more loss. A cut-off gateway ends its own incarnation and sends `gateway_lost`. The client ignored that on an attached connection, reattached at once, and got the same frame as the answer.
 

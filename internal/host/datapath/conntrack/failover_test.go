@@ -120,3 +120,29 @@ func TestOneSuccessorGetsEachTerm(t *testing.T) {
 		t.Error("the guest receives the lost holder's packet")
 	}
 }
+
+func TestGrantRestartsTheFailoverTimeout(t *testing.T) {
+	table := newFailoverTable()
+	table.ExpireFailovers(table.hasVerdict, time.Second)
+	table.commitRecord(firstSuccessor, table.queryRecord(), failoverEpoch)
+	table.dead = append(table.dead, firstSuccessor)
+	table.ExpireFailovers(table.hasVerdict, time.Second+model.FailoverTimeout)
+	if outcome := table.queryRecord().Outcome; outcome != model.FailoverAvailable {
+		t.Errorf("the outcome is %d, expected %d", outcome, model.FailoverAvailable)
+	}
+}
+
+// The state file predates the grant of a failover, so the restarted agent must not grant the lost holder's transfer.
+func TestClaimAfterAFailoverNeedsAVerifiedFence(t *testing.T) {
+	table := newFailoverTable()
+	connections := table.Encode()
+	table.commitRecord(firstSuccessor, table.queryRecord(), failoverEpoch)
+	table.Table = Table{}
+	if err := table.AddUnverified(connections); err != nil {
+		t.Fatal(err)
+	}
+	table.claim.Term, table.claim.NeedsFence = model.FirstTerm+1, true
+	if result, _ := table.ApplyClaim(secondSuccessor, table.claim, failoverEpoch, failoverEpoch); result.Outcome != model.ClaimFenceLost {
+		t.Errorf("the outcome is %d, expected %d", result.Outcome, model.ClaimFenceLost)
+	}
+}
