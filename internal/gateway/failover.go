@@ -17,6 +17,7 @@ import (
 	"github.com/ovgate/ovgate/internal/gateway/clientleg"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/gateway/recovery"
+	"github.com/ovgate/ovgate/internal/gateway/tenancy"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/net/admission"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
@@ -116,8 +117,8 @@ func (inc *incarnation) AdmitFailover(request *loop.Request) error {
 	if err := inc.subscription.CheckAccess(nil); err != nil {
 		return err
 	}
-	err := inc.gate.admitPublic(&ovgatev1.Ticket{Tenant: request.Tenant, Token: request.Token, Targets: []*ovgatev1.Target{{Vni: uint32(request.Targets[0].VNI)}}})
-	if errors.Is(err, errTokenRevoked) {
+	err := inc.gate.admitRequest(request, originFailover)
+	if errors.Is(err, errTokenRevoked) || errors.Is(err, tenancy.ErrSuspended) {
 		return finalError{err}
 	}
 	return err

@@ -36,7 +36,7 @@ func TestDeletedTokenPreventsFailover(t *testing.T) {
 	fleet.RunOvgate("token", "delete", created.Token.Name)
 	fleet.RunOvgate("gateway", "undrain", "gateway-1")
 	duplex.RequireClientResets(t, revoked, client.CodeGatewayLost, time.Now(), 2*duplex.Timeout)
-	requireMessage(t, revoked, "the token has been deleted")
+	requireMessage(t, revoked, "the session's token was deleted")
 	fleet.requireFailover(kept, "gateway-0")
 }
 
