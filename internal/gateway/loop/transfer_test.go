@@ -26,6 +26,8 @@ const otherGateway model.IncarnationID = 77
 
 // testFleet records what a loop sends to the other nodes.
 type testFleet struct {
+	// FailoverFleet is nil, since no session here allows failover.
+	FailoverFleet
 	messages     []*ovgatev1.TransferMessage
 	claims       []*ovgatev1.SessionClaims
 	results      []TransferResult
@@ -145,7 +147,7 @@ func hasReset(segments []header.TCP) bool {
 
 func TestSnapshotCoversEveryField(t *testing.T) {
 	const exported = `ingressPort ingressAddress migrationCount startedAt machine guest
-		request.ID request.Tenant request.User request.Service request.Port request.Client request.Token request.Targets request.AttachKey`
+		request.ID request.Tenant request.User request.Service request.Port request.Client request.Token request.Targets request.AttachKey request.AllowsFailover`
 	const rebuilt = `loop client tenant subscriber holding transit isDeferred isBulkQueued previousByteCount queuedEvents witnessVersion nextVisit summary request.Plain
 		request.Account meter pacing`
 	const unused = `request.EarlyData`
