@@ -71,7 +71,7 @@ func decodeLineFile(content []byte) [][]byte {
 
 // recoverFile leaves a file that another process has locked or recovered.
 func (writer *Writer) recoverFile(path string, decode func(content []byte) [][]byte) error {
-	file, err := os.Open(path)
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
@@ -90,5 +90,6 @@ func (writer *Writer) recoverFile(path string, decode func(content []byte) [][]b
 		writer.queueRecord(record, writer.spool.addRecord(record))
 	}
 	writer.mutex.Unlock()
-	return os.Remove(path)
+	// The mapping of an ended process may remain for a moment, and would keep the space that the next spool needs.
+	return errors.Join(os.Remove(path), file.Truncate(0))
 }

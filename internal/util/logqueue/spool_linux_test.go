@@ -89,3 +89,20 @@ func TestLineFileOfTheLastReleaseIsRecovered(t *testing.T) {
 		t.Errorf("recovered %q, expected the two complete pending lines", recovered)
 	}
 }
+
+// The kernel releases a killed process's mapping only once no reader of /proc refers to it.
+func TestRecoveryFreesTheSpaceOfAFileThatIsStillInUse(t *testing.T) {
+	directory := t.TempDir()
+	writer := New(io.Discard)
+	requireNoError(t, writer.StartSpool(directory))
+	file, err := os.Open(writer.spoolLock.Name())
+	requireNoError(t, err)
+	defer file.Close()
+	requireNoError(t, writer.spoolLock.Close())
+	recoverRecords(t, directory)
+	status, err := file.Stat()
+	requireNoError(t, err)
+	if status.Size() != 0 {
+		t.Errorf("the recovered file has %d bytes, expected 0", status.Size())
+	}
+}
