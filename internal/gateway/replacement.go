@@ -152,7 +152,7 @@ func (inc *incarnation) runReplacements(ctx, drainContext context.Context, liste
 		inc.service.drain()
 		return
 	} else {
-		workers.Go(func() { _, _ = inc.receiveStores() })
+		workers.Go(func() { _ = inc.receiveStores() })
 	}
 	inc.acceptSuccessors(ctx, listeners, workers)
 }
@@ -186,7 +186,7 @@ func (inc *incarnation) handleSiblingVerdict(verdict *ovgatev1.Verdict) {
 		return
 	}
 	if previous := inc.predecessor; previous != nil && previous.getIncarnation() == id {
-		previous.channel.Close() // This process must be the main one before the other is killed.
+		_ = previous.channel.CloseRead() // This process must be the main one before the other is killed.
 	}
 	time.AfterFunc(siblingExitDelay, func() {
 		if channel, err := handover.Dial(getSiblingName(id)); err == nil {

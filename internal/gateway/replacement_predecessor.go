@@ -28,7 +28,9 @@ const reportOverlap = 250 * time.Millisecond
 var (
 	errSuccessorSilent = errors.New("the new process has stopped answering")
 	errSuccessorEnded  = errors.New("the new process has ended or given up")
-	errStoreQueueFull  = errors.New("the new process reads no further session")
+	// errSuccessorFinished follows this incarnation's verdict, after which the successor waits for no finish step.
+	errSuccessorFinished = errors.New("the new process has taken over")
+	errStoreQueueFull    = errors.New("the new process reads no further session")
 )
 
 // successor is the process that replaces this one. It implements loop.LocalSuccessor.
@@ -231,7 +233,9 @@ func (next *successor) handOver(ctx context.Context, listeners *sockets, publicL
 	inc.reporter.Trigger()
 	if err := next.transferSessions(ctx, func() bool {
 		return inc.gate.getStatus().sessionCount == 0 || !inc.planner.isTransferring(inc.getTime())
-	}); err != nil {
+	}); errors.Is(err, errSuccessorFinished) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if err := next.queueMessage(newStep(ovgatev1.ReplacementStep_REPLACEMENT_STEP_FINISH), -1); err != nil {
@@ -297,7 +301,10 @@ func (next *successor) transferSessions(ctx context.Context, isComplete func() b
 			}
 		}
 		select {
-		case <-next.steps:
+		case step := <-next.steps:
+			if step == ovgatev1.ReplacementStep_REPLACEMENT_STEP_FINISHED {
+				return errSuccessorFinished
+			}
 			return errSuccessorEnded
 		case <-ticks:
 		}

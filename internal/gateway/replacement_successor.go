@@ -153,19 +153,16 @@ func (inc *incarnation) replacePredecessor(ctx, drainContext context.Context, li
 	slog.Info("accepting in the place of the previous process", "pid", previous.channel.PeerPID)
 
 	// From here on, the end of the predecessor leaves this process as the gateway.
-	isFinished := false
 	if err = previous.channel.Send(newStep(ovgatev1.ReplacementStep_REPLACEMENT_STEP_SERVING)); err == nil {
-		isFinished, err = inc.receiveStores()
+		err = inc.receiveStores()
 	}
 	if err := attemptContext.Err(); err != nil {
 		return err
 	}
 	daemon.ServeMonitoring(inc.service.monitoring, inc.service.metricsListener)
 	daemon.NotifyMainProcess()
-	if isFinished {
-		err = previous.channel.Send(newStep(ovgatev1.ReplacementStep_REPLACEMENT_STEP_FINISHED))
-	}
-	if err != nil {
+	// A predecessor that outlives its verdict needs the step too, or it would start another incarnation.
+	if err = cmp.Or(err, previous.channel.Send(newStep(ovgatev1.ReplacementStep_REPLACEMENT_STEP_FINISHED))); err != nil {
 		slog.Warn("the previous process has ended during its replacement", "error", err)
 	}
 	sessionCount := inc.gate.getStatus().sessionCount
@@ -256,7 +253,7 @@ func (inc *incarnation) waitForExpectedSession(conn *clientleg.Conn, id uint64) 
 }
 
 // receiveStores passes the published sessions to the loops, until the finish step or an error.
-func (inc *incarnation) receiveStores() (isFinished bool, err error) {
+func (inc *incarnation) receiveStores() error {
 	for {
 		message := &ovgatev1.ReplacementMessage{}
 		descriptors, err := inc.predecessor.channel.Receive(message)
@@ -265,12 +262,12 @@ func (inc *incarnation) receiveStores() (isFinished bool, err error) {
 			// The session continues at its holder after a timeout.
 			inc.ReportTransfer(loop.TransferRefused, inc.predecessor.getIncarnation(), nil, err)
 		case err != nil:
-			return false, err
+			return err
 		case !inc.adoptPublishedSession(message.GetStore(), descriptors):
 			handover.CloseAll(descriptors)
 		}
 		if message.GetStep() == ovgatev1.ReplacementStep_REPLACEMENT_STEP_FINISH {
-			return true, nil
+			return nil
 		}
 	}
 }

@@ -156,3 +156,19 @@ func TestFailureHalfway(t *testing.T) {
 		})
 	}
 }
+
+// The successor kills a predecessor that stays frozen, so this one continues right after its verdict.
+func TestPredecessorThatOutlivesItsVerdictExits(t *testing.T) {
+	s := startSite(t, 1)
+	endpoint := s.publishPort("server", harness.EchoPort)
+	s.openEchoClients(endpoint, 1)
+	s.holdReplacement()
+	next := s.startSuccessor()
+	waitForLog(t, next.logPath, "event=session_adopt")
+	signalProcess(t, s.node.PID, syscall.SIGSTOP)
+	waitForLog(t, next.logPath, "previous process replaced")
+	_ = syscall.Kill(s.node.PID, syscall.SIGCONT) // On a busy machine, the successor has killed it.
+	waitForExit(t, s.node.PID)
+	s.openEchoClients(endpoint, 1)
+	s.OpenEchoSession("server", "")
+}
