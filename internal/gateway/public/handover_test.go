@@ -1,0 +1,31 @@
+package public
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/mesh"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// The backup has only the first process's list, and the verdict on the second one comes a second later.
+func TestBackupTakesOverFromAMachineThatIsLostWithTwoProcesses(t *testing.T) {
+	const self, verdictTime = 1, time.Minute
+	address := netip.MustParseAddr("192.0.2.2")
+	registration := &ovgatev1.Registration{PublicAddress: address.String()}
+	first, second := &mesh.Peer{Incarnation: 2, Registration: registration}, &mesh.Peer{Incarnation: 3, Registration: registration}
+	protected := &protectedGateway{replica: replica{backups: []uint64{self}}, peer: first, address: address, updatedAt: verdictTime, isDead: true, resetter: &resetter{}}
+	server := &Server{
+		config:    Config{Mesh: &mesh.Mesh{}, Registration: &ovgatev1.Registration{Incarnation: self, PublicAddress: "192.0.2.1"}, ClientTimeout: time.Hour},
+		protected: map[model.IncarnationID]*protectedGateway{first.Incarnation: protected},
+	}
+	server.applyAnnouncements([]arpMessage{{address: address, owner: newOwnerID(second.Incarnation)}}, []*mesh.Peer{second}, verdictTime)
+	if addresses, _ := server.reviewProtected([]*mesh.Peer{second}, verdictTime); addresses[address] || !protected.resetter.hasSuccessor.Load() {
+		t.Error("the backup takes the address or sends RSTs before the verdict on the second process")
+	}
+	if addresses, _ := server.reviewProtected(nil, verdictTime+time.Second); !addresses[address] || protected.resetter.hasSuccessor.Load() {
+		t.Error("the backup leaves the address or the RSTs to the second process after its verdict")
+	}
+}
