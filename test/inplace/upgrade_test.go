@@ -54,6 +54,7 @@ func TestUpgradesKeepEverySession(t *testing.T) {
 			pid := s.node.PID
 			for _, loopCount := range []string{"3", "1"} {
 				next := s.replaceGateway("--loops", loopCount)
+				waitForLog(t, next.logPath, fmt.Sprintf("of the previous process\" pid=%d\n", pid))
 				waitForExit(t, pid)
 				pid = next.Pid
 			}

@@ -193,6 +193,11 @@ func DuplicateListener(listener *net.UnixListener) (duplicate *net.UnixListener,
 	return duplicate, err
 }
 
+// ClaimListener makes this process the peer of later connections. Until then, that is the process that created the socket.
+func ClaimListener(listener *net.UnixListener) error {
+	return useDescriptor(listener, func(descriptor int) error { return unix.Listen(descriptor, unix.SOMAXCONN) })
+}
+
 func useDescriptor(source syscall.Conn, use func(descriptor int) error) error {
 	raw, err := source.SyscallConn()
 	if err != nil {
