@@ -270,7 +270,7 @@ func (g *gate) addSession(request *loop.Request) error {
 		return errDraining
 	case g.status.sessionCount >= g.capacity:
 		return errFull
-	case g.tenantCounts[request.Tenant] > g.getTenantShareLocked():
+	case g.tenantCounts[request.Tenant] > g.getTenantShareLocked() && !request.IsInherited:
 		return errTenantFull
 	case g.status.isOverloaded && g.status.isLimited(request.Tenant):
 		return errOverloaded

@@ -37,7 +37,11 @@ type predecessor struct {
 	standbyDeadline time.Time
 }
 
+// getIncarnation returns zero for nil.
 func (previous *predecessor) getIncarnation() model.IncarnationID {
+	if previous == nil {
+		return 0
+	}
 	return model.IncarnationID(previous.offer.Incarnation)
 }
 

@@ -32,7 +32,7 @@ func (all *transfers) storeWithClient(holder model.IncarnationID, key transfer.K
 	if all.loop.isStopping {
 		return false
 	}
-	s, err := all.importSession(key, store, client)
+	s, err := all.importSession(holder, key, store, client)
 	record := transfer.Session{Key: key, Term: model.Term(store.GetTerm())}
 	if err == nil && s.guest != nil {
 		record.HasGuest = true
@@ -61,7 +61,7 @@ func (all *transfers) storeWithClient(holder model.IncarnationID, key transfer.K
 }
 
 // importSession returns a session that nothing refers to yet, or nil and the reason.
-func (all *transfers) importSession(key transfer.Key, store *ovgatev1.TransferStore, client *PlainClient) (*relay, error) {
+func (all *transfers) importSession(holder model.IncarnationID, key transfer.Key, store *ovgatev1.TransferStore, client *PlainClient) (*relay, error) {
 	loop, snapshot := all.loop, store.GetSession()
 	request, err := decodeRequest(key, snapshot)
 	if err != nil {
@@ -70,6 +70,7 @@ func (all *transfers) importSession(key transfer.Key, store *ovgatev1.TransferSt
 	if term := model.Term(store.Term); term <= model.FirstTerm {
 		return nil, fmt.Errorf("the term is %d, expected more than %d", term, model.FirstTerm)
 	}
+	request.IsInherited = holder == loop.config.Predecessor && holder != 0
 	shift := timerwheel.NewShift(snapshot.FrozenAtNs, loop.now)
 	s := &relay{
 		loop: loop, request: request, tenant: unique.Make(request.Tenant), ingressAddress: key.Gateway, ingressPort: key.GatewayPort,
@@ -78,7 +79,10 @@ func (all *transfers) importSession(key transfer.Key, store *ovgatev1.TransferSt
 	if err := s.importClient(snapshot, client); err != nil {
 		return nil, err
 	}
-	if err := s.machine.Import(snapshot.Streams, snapshot.Guest, shift, s.client, s, loop.config.Limits.GetAccount(request.Tenant)); err != nil {
+	err = s.machine.Import(snapshot.Streams, snapshot.Guest, shift, s.client, s, loop.config.Limits.GetAccount(request.Tenant))
+	if errors.Is(err, session.ErrNoMemory) && request.IsInherited {
+		s.machine.ExceedAccount()
+	} else if err != nil {
 		return nil, err
 	}
 	if snapshot.Guest == nil {

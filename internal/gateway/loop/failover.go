@@ -115,7 +115,7 @@ func (loop *Loop) StoreRecovered(key transfer.Key, previousTerm model.Term, snap
 }
 
 func (all *transfers) storeRecovered(key transfer.Key, previousTerm model.Term, snapshot *ovgatev1.SessionSnapshot) (model.Term, error) {
-	s, err := all.importSession(key, &ovgatev1.TransferStore{Term: uint32(previousTerm) + 1, Session: snapshot}, nil)
+	s, err := all.importSession(0, key, &ovgatev1.TransferStore{Term: uint32(previousTerm) + 1, Session: snapshot}, nil)
 	if err != nil {
 		return 0, err
 	}

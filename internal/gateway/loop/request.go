@@ -33,6 +33,9 @@ type Request struct {
 	Token string
 	// Account paces and meters the session. It is nil for a health check.
 	Account *tenancy.Account
+	// IsInherited is set for a session of Config.Predecessor. It is exempt from its tenant's shares of the
+	// capacity and the memory, since it uses them on this machine already, and its holder has no client port.
+	IsInherited bool
 	// Targets is not empty. The session tries them in order.
 	Targets []Target
 	// Plain is set unless the client leg is TLS.

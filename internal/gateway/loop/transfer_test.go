@@ -149,7 +149,7 @@ func TestSnapshotCoversEveryField(t *testing.T) {
 	const exported = `ingressPort ingressAddress migrationCount startedAt machine guest
 		request.ID request.Tenant request.User request.Service request.Port request.Client request.Token request.Targets request.AttachKey request.AllowsFailover`
 	const rebuilt = `loop client tenant subscriber holding transit isDeferred isBulkQueued previousByteCount queuedEvents witnessVersion nextVisit summary request.Plain
-		request.Account meter pacing`
+		request.Account request.IsInherited meter pacing`
 	const unused = `request.EarlyData`
 	testenv.RequireListedFields(t, reflect.TypeFor[relay](), exported, rebuilt, unused)
 }

@@ -99,6 +99,9 @@ func (s *Session) Import(snapshot *ovgatev1.StreamsSnapshot, guest *ovgatev1.Con
 	return nil
 }
 
+// ExceedAccount turns an Import that has returned ErrNoMemory into a success.
+func (s *Session) ExceedAccount() { s.account.addReservation(s.countReservedBytes()) }
+
 // importPublished may exceed the account: the session's memory is in use on this machine already, and it has no other successor.
 func (s *Session) importPublished(snapshot *ovgatev1.PublishedSnapshot) error {
 	if size := max(snapshot.InputReservation, snapshot.WindowReservation); size > maxSocketReservation {
