@@ -117,15 +117,15 @@ func Run(ctx context.Context, config Config, options Options) error {
 		}
 		p.pendingPredecessor = nil
 	}
-	err = repeatIncarnations(ctx, p.runIncarnation)
+	err = repeatIncarnations(ctx, options.Replace, p.runIncarnation)
 	p.waitForPredecessors()
 	return err
 }
 
 // repeatIncarnations calls run until ctx ends. A failure to start the first incarnation is final,
-// since the settings may be wrong. A later one, such as a lack of descriptors, is retried.
-func repeatIncarnations(ctx context.Context, run func(context.Context) error) error {
-	for hasStarted := false; ctx.Err() == nil; {
+// since the settings may be wrong. A later one, such as a lack of descriptors, is retried. hasStarted says that the first has run already.
+func repeatIncarnations(ctx context.Context, hasStarted bool, run func(context.Context) error) error {
+	for ctx.Err() == nil {
 		switch err := run(ctx); {
 		case err == nil:
 			hasStarted = true

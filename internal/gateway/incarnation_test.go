@@ -14,13 +14,18 @@ import (
 )
 
 func TestOnlyTheFirstIncarnationMustStart(t *testing.T) {
-	if err := repeatIncarnations(t.Context(), func(context.Context) error { return syscall.EADDRINUSE }); !errors.Is(err, syscall.EADDRINUSE) {
+	if err := repeatIncarnations(t.Context(), false, func(context.Context) error { return syscall.EADDRINUSE }); !errors.Is(err, syscall.EADDRINUSE) {
 		t.Errorf("a failed first start returned %v, expected its error", err)
 	}
+	requireRetry(t, false, nil, syscall.EMFILE, nil)
+	requireRetry(t, true, syscall.EMFILE, nil)
+}
+
+func requireRetry(t *testing.T, hasStarted bool, results ...error) {
+	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	results := []error{nil, syscall.EMFILE, nil}
-	err := repeatIncarnations(ctx, func(context.Context) (result error) {
+	err := repeatIncarnations(ctx, hasStarted, func(context.Context) (result error) {
 		if result, results = results[0], results[1:]; len(results) == 0 {
 			cancel()
 		}
