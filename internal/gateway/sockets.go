@@ -59,12 +59,16 @@ func (p *process) openSockets(previous *predecessor) (_ *sockets, err error) {
 		setPaused(s.clients, true)
 	}
 	openedCount := len(s.opened)
-	for _, endpoint := range p.listClusterEndpoints() {
+	endpoints := p.listClusterEndpoints()
+	for _, endpoint := range endpoints {
 		closeAll(s.opened[openedCount:])
 		s.opened, s.data = s.opened[:openedCount], nil
 		if err = s.listenOnClusterPorts(endpoint, p.loopCount, p.options.TunnelInterceptor); err == nil {
 			return s, nil
 		}
+	}
+	if len(endpoints) > 1 {
+		err = fmt.Errorf("none of the port ranges from %v is free; an earlier process keeps its range until its last session ends: %w", endpoints, err)
 	}
 	return nil, daemon.WrapSettingError("cluster-listen", err)
 }

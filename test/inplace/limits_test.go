@@ -3,6 +3,7 @@ package inplace
 import (
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,4 +34,36 @@ func TestSessionsMoveBeyondTheirTenantsShares(t *testing.T) {
 			requireEchoes(t, idle)
 		})
 	}
+}
+
+func TestFourthProcessIsRefusedWhileThreeRun(t *testing.T) {
+	s := startSite(t, 1)
+	s.RunSim("vm", "create", "paused")
+	endpoint, pausedEndpoint := s.publishPort("server", harness.EchoPort), s.publishPort("paused", harness.EchoPort)
+	idle := append(s.openEchoClients(endpoint, 5), s.OpenEchoSession("server", ""))
+	s.pauseVM("paused", time.Hour)
+	// Each session that is still connecting keeps its process.
+	connecting := s.dialEndpoint(pausedEndpoint)
+	s.replaceGateway()
+	waitForLog(t, s.node.LogFile, "replaced by a new process")
+	s.dialEndpoint(pausedEndpoint)
+	third := s.replaceGateway()
+	harness.WaitUntil(t, waitTimeout, func() error {
+		// The replaced process may still take the request, and refuses it.
+		if _, err := harness.Run(s.newGatewayCommand("--background")); err == nil {
+			t.Fatal("a fourth process has started")
+		} else if !strings.Contains(err.Error(), "none of the port ranges") {
+			return err
+		}
+		return nil
+	})
+	requireEchoes(t, idle)
+
+	if err := abortConnection(connecting); err != nil {
+		t.Fatal(err)
+	}
+	waitForExit(t, s.node.PID)
+	waitForFailureCount(t, third.logPath, 1)
+	s.replaceGateway()
+	requireEchoes(t, idle)
 }
