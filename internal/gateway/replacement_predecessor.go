@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/liveness"
 	"github.com/ovgate/ovgate/internal/gateway/public"
@@ -26,8 +28,9 @@ import (
 const reportOverlap = 250 * time.Millisecond
 
 var (
-	errSuccessorSilent = errors.New("the new process has stopped answering")
-	errSuccessorEnded  = errors.New("the new process has ended or given up")
+	errSuccessorSilent    = errors.New("the new process has stopped answering")
+	errSuccessorEnded     = errors.New("the new process has ended or given up")
+	errSuccessorUnreached = errors.New("the two processes do not reach each other's cluster port over TCP; a firewall must pass it")
 	// errSuccessorFinished follows this incarnation's verdict, after which the successor waits for no finish step.
 	errSuccessorFinished = errors.New("the new process has taken over")
 	errStoreQueueFull    = errors.New("the new process reads no further session")
@@ -38,6 +41,8 @@ type successor struct {
 	inc     *incarnation
 	channel *handover.Channel
 	id      model.IncarnationID
+	// queries limits the requests of checkReached.
+	queries rate.Sometimes
 	// steps has the successor's messages after its standby. It is closed at the end of the channel.
 	steps chan ovgatev1.ReplacementStep
 
@@ -86,6 +91,7 @@ func (inc *incarnation) acceptSuccessors(ctx context.Context, listeners *sockets
 		}
 		workers.Go(func() {
 			next := &successor{inc: inc, channel: channel, steps: make(chan ovgatev1.ReplacementStep, 2), outgoing: make(chan outgoingMessage, 2*maxTransferWindow)}
+			next.queries.Interval = capacityInterval
 			if err := next.runReplacement(ctx, listeners, listener); err != nil {
 				isBusy.Store(false)
 				slog.Warn("replacement failed; this process continues", "pid", channel.PeerPID, "error", err)
@@ -180,7 +186,7 @@ func (next *successor) awaitStandby(ctx context.Context, listeners *sockets, pub
 	}
 	hearingContext, cancelHearing := context.WithTimeout(standbyContext, stepTimeout/2)
 	defer cancelHearing()
-	if err := errors.Join(waitUntilPassed(hearingContext, next.checkHeard), inc.checkReplaceable()); err != nil || inc.public == nil {
+	if err := errors.Join(waitUntilPassed(hearingContext, next.checkReached), inc.checkReplaceable()); err != nil || inc.public == nil {
 		return err
 	}
 	return inc.public.DuplicateListeners(ctx, publicListeners)
@@ -203,6 +209,16 @@ func (next *successor) sendOffer(listeners *sockets) error {
 	}
 	defer handover.CloseAll(descriptors)
 	return next.channel.Send(&ovgatev1.ReplacementMessage{Body: &ovgatev1.ReplacementMessage_Offer{Offer: offer}}, descriptors...)
+}
+
+// checkReached fails until the successor has answered on the transfer streams. Without those, a published session
+// would stand still after its commit, since only its store takes the channel.
+func (next *successor) checkReached() error {
+	if err := next.checkHeard(); err != nil || next.inc.planner.hasCandidate(next.id) {
+		return err
+	}
+	next.queries.Do(func() { next.inc.queryCapacity(next.id) })
+	return errSuccessorUnreached
 }
 
 // checkHeard fails after the successor's verdict, and after a silence for which it ends its own incarnation.

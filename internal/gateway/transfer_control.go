@@ -121,8 +121,12 @@ func (inc *incarnation) runTransfers(ctx context.Context) {
 
 func (inc *incarnation) queryCapacities() {
 	for _, gateway := range inc.mesh.ListAdopters() {
-		inc.SendToGateway(gateway, &ovgatev1.TransferMessage{Body: &ovgatev1.TransferMessage_CapacityQuery{CapacityQuery: &ovgatev1.TransferCapacityQuery{}}})
+		inc.queryCapacity(gateway)
 	}
+}
+
+func (inc *incarnation) queryCapacity(gateway model.IncarnationID) {
+	inc.SendToGateway(gateway, &ovgatev1.TransferMessage{Body: &ovgatev1.TransferMessage_CapacityQuery{CapacityQuery: &ovgatev1.TransferCapacityQuery{}}})
 }
 
 // startTransfers reports whether more may be possible soon. Otherwise each call visits every session that stays.

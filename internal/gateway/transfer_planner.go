@@ -161,6 +161,13 @@ func (planner *transferPlanner) drawCandidate(quotas map[model.IncarnationID]int
 	return drawn, hasAny
 }
 
+// hasCandidate reports whether gateway has answered a query for its capacity.
+func (planner *transferPlanner) hasCandidate(gateway model.IncarnationID) bool {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	return planner.candidates[gateway] != nil
+}
+
 // reserveSuccessor is selectSuccessor for a session that can go only to successor. It reports false if the window is full.
 func (planner *transferPlanner) reserveSuccessor(successor model.IncarnationID) bool {
 	planner.mutex.Lock()

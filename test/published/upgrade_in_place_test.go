@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -13,6 +15,7 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // replaceProcess starts a successor on the machine with index, and returns once it has a session.
@@ -120,4 +123,25 @@ func TestUpgradeInPlaceKeepsTheAddressAndTheBackups(t *testing.T) {
 	if _, err := connecting.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the read of the first process's client returned %v, expected ECONNRESET within %s", err, resetTimeout)
 	}
+}
+
+// The stores of published sessions take a Unix socket, but their commits need the new cluster port.
+func TestUpgradeInPlaceIsRefusedIfAFirewallBlocksTheNewTCPPort(t *testing.T) {
+	testenv.RequireProgram(t, "nft")
+	if !runInNamespace(t) {
+		return
+	}
+	c := harness.Start(t, "--publish", "--controls", "1", "--gateways", "1")
+	c.RunSim("vm", "create", "server")
+	_, endpoints := publishService(t, c, "echo", echoPort, []string{"server"}, 1)
+	conn := dialEndpoint(t, endpoints[0])
+	requireEcho(t, conn)
+	cluster := netip.MustParseAddrPort(c.GetNodeFlag("gateway-0", "cluster-listen"))
+	runScript(t, c, strconv.Itoa(os.Getpid()), fmt.Sprintf(
+		"nft 'add table ip test; add chain ip test input { type filter hook input priority 0; }; add rule ip test input ip daddr %s tcp dport %d drop'", cluster.Addr(), cluster.Port()+30))
+	command := c.NewCommand(harness.GetBinary(t, "ovgated"), slices.Concat([]string{"gateway", "--replace", "--background"}, c.ListNodeFlags("gateway-0"))...)
+	if _, err := harness.Run(command); err == nil || !strings.Contains(err.Error(), "a firewall must pass it") {
+		t.Errorf("the upgrade has the error %v, expected a refusal that names the firewall", err)
+	}
+	requireEcho(t, conn)
 }
