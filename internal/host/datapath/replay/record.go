@@ -142,7 +142,8 @@ func (r *Record) TrackGuestSegment(segment *Segment, freeSize int) {
 	if segment.Flags.Contains(header.TCPFlagFin) {
 		r.hasFin, r.finSequence = true, end
 	}
-	if len(segment.Payload) == 0 {
+	// A keepalive or a window probe may repeat an acknowledged sequence number with an arbitrary byte, as gVisor's does.
+	if len(segment.Payload) == 0 || end.LessThanEq(received) {
 		return
 	}
 	limit := min(MaxSize, r.Size()+freeSize)
