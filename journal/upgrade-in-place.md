@@ -37,7 +37,7 @@ One cost remains. A replaced process that still drains cannot be asked for a ses
 | A crash between the commit and the replication | The new process stores a session only after a backup has confirmed its tuple. |
 | The only other gateway is the sibling | Siblings are no backups. A new process that died after its registration would otherwise hold the SYNs of a single gateway until its verdict. |
 | A sibling freezes | Its kernel keeps the sockets, and the backups send no RST while a live gateway has the address. So the other process kills it after its verdict. Making the sibling a third backup that sends RSTs would not have freed the listeners. |
-| The machine is lost with both | A backup keeps the first one's list for 4 s, in case the second has other backups. It also ignores the announcements of a listed gateway, which would have delayed the takeover until 4 s after the last one. Both are reasoned: the test passes without the first, and was not run without the second. |
+| The machine is lost with both | A backup keeps the first one's list for 4 s, in case the second has other backups. It also ignores the announcements of a listed gateway, which would have delayed the takeover until 4 s after the last one. The test with real machines passes without the first, so a unit test covers both. |
 | The old process retires | It first waits until its backups' lists are empty. They would send tickles to live clients for 12 h. |
 | The old process exits | It leaves the address on the interface. Without that, the test sees one deletion. |
 
@@ -70,3 +70,17 @@ The new process becomes the main one at the finish, so that its own failure rest
 | 3 | 3.6 s | 30 and 56 ms | 60 ms | 8 ms |
 
 The duration is the transfers' limit of 3,200 a second. The waits are mostly not those of the sessions' own transfers: with 10 busy sessions among 10,000 idle ones, the longest was 18 ms, and nearly all above 8 ms hit several sessions at the same moment. Their cause was not found. An earlier load of up to 120,000 messages a second saturated the cores, with waits of 281 ms without an upgrade and 818 ms with one.
+
+## What an independent test found
+
+| Finding | Rule |
+| --- | --- |
+| The new cluster port was blocked for TCP. The stores took the Unix socket, and their answers the old port, but no commit arrived. Every published session stood still, and the reload succeeded. | The old process needs an answer on the transfer streams before the handover. |
+| With 32 MiB for 60 busy sessions, the published ones took the tenant's share of memory, and 7 of the 20 over TLS were refused. They stayed with a process that loses its client port at the finish. | Every session of the predecessor is exempt from its tenant's shares. |
+| A frozen predecessor continued within 300 ms of its verdict, before it was killed. It took the closed channel for a failure, and tried to start another incarnation forever. | The successor always sends its last step, which ends the predecessor. |
+| `SO_PEERCRED` names the process that called `listen`, so messages named the first generation. | The successor listens again. |
+| After a failover, a slow reader got one zero byte in place of its own, also without an upgrade. gVisor's window probe carries that byte at an acknowledged sequence number, and the agent stored it. | The replay record ignores a segment that is wholly acknowledged. |
+
+These worked at once: three generations with a client of 19bcf43 in each, 300 sleeping clients through two upgrades, an IPv6 client, blocked UDP ports, and a connection from another user. Usage and the session limit were exact after two upgrades. With 201 of 205 sessions open, 7 of about 80 new ones were refused during them.
+
+In one of two runs with 200 sessions with failover, 5 were lost when the new process was killed amid the transfers. That fits the failover's limit on sessions that have just moved.
