@@ -79,8 +79,9 @@ func (pacer *Pacer) GetTurn(position Position, now time.Duration) (size int, del
 func (pacer *Pacer) Charge(size int, now time.Duration) Position {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	pacer.advanceLocked(now)
-	pacer.chargedSize += float64(size)
+	rate := pacer.advanceLocked(now)
+	// Bytes beyond maxDelay are not charged. Otherwise advanceLocked would count the earliest ones as covered, which ends their sessions' waits.
+	pacer.chargedSize = min(pacer.chargedSize+float64(size), pacer.coveredSize+rate*maxDelay.Seconds())
 	pacer.byteCount += size
 	return Position(pacer.chargedSize)
 }

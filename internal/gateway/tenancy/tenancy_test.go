@@ -40,6 +40,26 @@ func TestPacerDividesItsRateEvenly(t *testing.T) {
 	}
 }
 
+func TestPacerHoldsEachSessionForMaxDelayBeyondItsCapacity(t *testing.T) {
+	// One turn of every session takes 8 s at the rate.
+	const rate, sessionCount, duration = 128 << 10, 1024, time.Minute
+	var pacer Pacer
+	pacer.setLimit(rate)
+	positions, sentAt, totalSize := make([]Position, sessionCount), make([]time.Duration, sessionCount), 0
+	for now := recheckInterval; now <= duration; now += recheckInterval {
+		for index := range positions {
+			if size, _ := pacer.GetTurn(positions[index], now); size > 0 {
+				positions[index], sentAt[index], totalSize = pacer.Charge(size, now), now, totalSize+size
+			} else if wait := now - sentAt[index]; wait > maxDelay {
+				t.Fatalf("session %d has waited for %s, expected at most %s", index, wait, maxDelay)
+			}
+		}
+	}
+	if limit := sessionCount * minTurnSize * int(duration/maxDelay+2); totalSize > limit {
+		t.Errorf("the sessions sent %d bytes, expected at most %d, which is about one turn of each in %s", totalSize, limit, maxDelay)
+	}
+}
+
 func TestSessionsWaitForOneArbiterAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := NewTable()
