@@ -73,6 +73,10 @@ func TestRulesLimitTargetsAndPorts(t *testing.T) {
 	if listing, err := test.runAs(lead, "session", "list"); err != nil || !strings.Contains(listing, "web-1") || strings.Contains(listing, "db-1") {
 		t.Errorf("the admin with rules lists the sessions %q with the error %v, expected only those to web-1", listing, err)
 	}
+	otherLead := test.createToken("", "--user=other", "--role=admin", "--allow=web-1:22")
+	if listing, err := test.runAs(otherLead, "session", "list"); err != nil || strings.Contains(listing, "web-1") {
+		t.Errorf("an admin with a rule for another port lists the sessions %q with the error %v, expected none", listing, err)
+	}
 	if rows := test.listTokens(lead); len(rows) != 2 || rows["junior"].CreatorUser != "lead" {
 		t.Errorf("the admin with rules lists %+v, expected its own token and the one that it has created", rows)
 	}

@@ -115,7 +115,7 @@ func (server *Server) ListSessions(ctx context.Context, request *ovgatev1.ListSe
 	response.Sessions = slices.CompactFunc(response.Sessions, func(a, b *ovgatev1.Session) bool { return a.Id == b.Id })
 	cutSessionPage(request, response)
 	response.Sessions = slices.DeleteFunc(response.Sessions, func(session *ovgatev1.Session) bool {
-		return session.Token != caller.Name && !caller.AllowsVM(session.Vm)
+		return session.Token != caller.Name && caller.Authorize(session.Vm, session.Port) != nil
 	})
 	if caller.Role == directory.RoleMember && caller.User == "" {
 		response.Sessions = slices.DeleteFunc(response.Sessions, func(session *ovgatev1.Session) bool { return session.Token != caller.Name })
