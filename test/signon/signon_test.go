@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -140,6 +141,28 @@ func TestDeviceLogin(t *testing.T) {
 	user := newLaptop(t, cluster)
 	user.requireLogin("--device")
 	check(t, user.checkEcho())
+}
+
+func TestUserRevocationEndsLoginsAndTheirRenewal(t *testing.T) {
+	t.Parallel()
+	cluster, _, _ := startCluster(t)
+	current, former := newLaptop(t, cluster), newLaptop(t, cluster)
+	current.requireLogin()
+	former.requireLogin()
+	sessions := []net.Conn{current.openSession(), former.openSession()}
+	_, err := former.run("logout", "--keep-sessions")
+	check(t, err)
+	harness.RequireEcho(t, sessions[1])
+
+	cluster.RunOvgate("user", "revoke", email, "--tenant", "demo")
+	for index, session := range sessions {
+		check(t, session.SetReadDeadline(time.Now().Add(harness.IOTimeout)))
+		if _, err := session.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+			t.Errorf("session %d read error %v, expected a reset", index, err)
+		}
+	}
+	current.advanceClock(2 * time.Hour)
+	requireError(t, current.checkEcho(), "unauthenticated", "unknown or revoked")
 }
 
 func TestRenewalAppliesTheCurrentGroups(t *testing.T) {

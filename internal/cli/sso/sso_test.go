@@ -84,6 +84,15 @@ func TestCallbackNeedsItsState(t *testing.T) {
 	}
 }
 
+func TestDiscoveryRefusesAPlainTokenEndpoint(t *testing.T) {
+	ctx := answerFunc(func(*http.Request) (int, string) {
+		return http.StatusOK, `{"issuer":"https://id.example","token_endpoint":"http://id.example/token"}`
+	}).newContext(t)
+	if _, err := Discover(ctx, "https://id.example", "ovgate"); !strings.Contains(fmt.Sprint(err), "expected an https URL") {
+		t.Errorf("the discovery gave error %v, expected a refusal of the token endpoint", err)
+	}
+}
+
 func TestRenewal(t *testing.T) {
 	file := GetFile(filepath.Join(t.TempDir(), "config.yaml"))
 	synctest.Test(t, func(t *testing.T) {

@@ -63,6 +63,27 @@ func TestClaims(t *testing.T) {
 	}
 }
 
+func TestOnlyAVerifiedEmailIsAGroup(t *testing.T) {
+	cache := &keyCache{fetch: func() ([]crypto.PublicKey, error) { return []crypto.PublicKey{newKey(0).Public()}, nil }}
+	provider := &ovgatev1.IdentityProvider{Issuer: testProvider.Issuer, ClientId: testProvider.ClientId, GroupClaim: "email"}
+	for claims, expectedCount := range map[string]int{`"email":"a@b","email_verified":true`: 1, `"email":"a@b","email_verified":"false"`: 0, `"email":"a@b"`: 0} {
+		if identity, err := verifyToken(t.Context(), cache, provider, signToken(t, newKey(0), claims)); err != nil || len(identity.Groups) != expectedCount {
+			t.Errorf("claims %s give the groups %q and error %v, expected %d groups", claims, identity.Groups, err, expectedCount)
+		}
+	}
+}
+
+func TestKeysBelongToOneTenantAndIssuer(t *testing.T) {
+	var verifier Verifier
+	cache := verifier.getCache("a", testProvider)
+	if verifier.getCache("a", testProvider) != cache {
+		t.Error("the same provider has a new cache, expected the first one")
+	}
+	if verifier.getCache("b", testProvider) == cache || verifier.getCache("a", &ovgatev1.IdentityProvider{Issuer: "https://other.example"}) == cache {
+		t.Error("another tenant or issuer has the first one's keys, expected a cache of its own")
+	}
+}
+
 func TestKeysFollowTheProviderAndOutlastItsFailures(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const down = -1
