@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/test/harness"
 )
@@ -43,6 +46,13 @@ func TestRulesLimitTargetsAndPorts(t *testing.T) {
 		{"service/api", "9", ""}, {"service/api", "7", "permission_denied"}, {"service/hidden", "7", "permission_denied"},
 	} {
 		test.expectResult(attempt.expected, token, "connect", attempt.target, attempt.port)
+	}
+	test.expectResult("", token, "ping", "service/api", "9")
+	for _, service := range []string{"", "hidden"} {
+		_, err := test.NewControlClient("control-0", token).CheckHostPath(t.Context(), &ovgatev1.CheckHostPathRequest{Service: service, Vm: "db-1"})
+		if connect.CodeOf(err) != connect.CodeNotFound {
+			t.Errorf("the check of db-1 as a backend of %q gave error %v, expected not_found", service, err)
+		}
 	}
 	for range 8 {
 		if greeting, err := test.runAs(token, "connect", "service/mixed", "79"); err != nil || !strings.HasPrefix(greeting, "web-1 ") {

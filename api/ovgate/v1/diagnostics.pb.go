@@ -27,7 +27,9 @@ type CheckHostPathRequest struct {
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Vm     string                 `protobuf:"bytes,2,opt,name=vm,proto3" json:"vm,omitempty"`
 	// The gateway process, as in an Offer.
-	Incarnation   uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The service of which vm is a backend, if any. A token's rule for it allows the check.
+	Service       string `protobuf:"bytes,405,opt,name=service,proto3" json:"service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +83,13 @@ func (x *CheckHostPathRequest) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *CheckHostPathRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
 }
 
 type CheckHostPathResponse struct {
@@ -526,11 +535,12 @@ var File_ovgate_v1_diagnostics_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_diagnostics_proto_rawDesc = "" +
 	"\n" +
-	"\x1bovgate/v1/diagnostics.proto\x12\tovgate.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"`\n" +
+	"\x1bovgate/v1/diagnostics.proto\x12\tovgate.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"{\n" +
 	"\x14CheckHostPathRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02vm\x18\x02 \x01(\tR\x02vm\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"O\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x19\n" +
+	"\aservice\x18\x95\x03 \x01(\tR\aservice\"O\n" +
 	"\x15CheckHostPathResponse\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\"\n" +
 	"\rround_trip_us\x18\x02 \x01(\x04R\vroundTripUs\".\n" +

@@ -15,19 +15,26 @@ import (
 
 const maxListedMigrationCount = 20
 
-// findLocation returns the location of a VM that the caller may reach.
-func (server *Server) findLocation(ctx context.Context, tenant, name string) (*ovgatev1.Location, error) {
+// findLocation returns the location of a VM that the caller may reach, directly or as a backend of serviceName, which may be empty.
+func (server *Server) findLocation(ctx context.Context, tenant, serviceName, name string) (*ovgatev1.Location, error) {
 	var vm *ovgatev1.StoredVM
 	var resolveErr error
 	err := server.readTenant(ctx, tenant, func(state *directory.State, tenant string) {
-		vm, resolveErr = state.ResolveVM(getCaller(ctx), tenant, name)
+		caller := getCaller(ctx)
+		if service, err := state.ResolveService(tenant, serviceName); err == nil && slices.Contains(service.Backends, name) &&
+			caller.Authorize(directory.ServicePrefix+service.Name, service.Port) == nil {
+			vm = state.GetBackend(service, name)
+		}
+		if vm == nil {
+			vm, resolveErr = state.ResolveVM(caller, tenant, name)
+		}
 	})
 	return vm.GetLocation(), cmp.Or(err, resolveErr)
 }
 
 // CheckHostPath implements AdminService.
 func (server *Server) CheckHostPath(ctx context.Context, request *ovgatev1.CheckHostPathRequest) (*ovgatev1.CheckHostPathResponse, error) {
-	location, err := server.findLocation(ctx, request.Tenant, request.Vm)
+	location, err := server.findLocation(ctx, request.Tenant, request.Service, request.Vm)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +53,7 @@ func (server *Server) CheckHostPath(ctx context.Context, request *ovgatev1.Check
 
 // ListMigrations implements AdminService.
 func (server *Server) ListMigrations(ctx context.Context, request *ovgatev1.ListMigrationsRequest) (*ovgatev1.ListMigrationsResponse, error) {
-	location, err := server.findLocation(ctx, request.Tenant, request.Vm)
+	location, err := server.findLocation(ctx, request.Tenant, "", request.Vm)
 	if err != nil {
 		return nil, err
 	}
