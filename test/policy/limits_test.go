@@ -100,6 +100,40 @@ func TestSessionLimitCoversTheFleet(t *testing.T) {
 	}
 }
 
+func TestSessionLimitCoversAGatewayThatOneControlNodeDoesNotHear(t *testing.T) {
+	testenv.RequireRoot(t)
+	test := startPolicyTest(t, "--publish", "--gateways=2")
+	endpoints := test.publishEcho()
+	test.RunOvgate("tenant", "update", "demo", "--max-sessions=1")
+	test.waitForFeeds()
+	test.RunSim("fault", "partition", "gateway-0", "control-0")
+	var held net.Conn
+	harness.WaitUntil(t, harness.IOTimeout, func() (err error) {
+		held, err = dialEcho(endpoints[0])
+		return err
+	})
+	defer held.Close()
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		// One refusal can be due to the previous attempt's session.
+		for range 3 {
+			if conn, err := dialEcho(endpoints[1]); err == nil {
+				conn.Close()
+				return errors.New("gateway-1 admits a session beyond the limit")
+			}
+			time.Sleep(300 * time.Millisecond)
+		}
+		return nil
+	})
+	harness.RequireEcho(t, held)
+	held.Close()
+	harness.WaitUntil(t, harness.IOTimeout, func() (err error) {
+		if held, err = dialEcho(endpoints[1]); err == nil {
+			held.Close()
+		}
+		return err
+	})
+}
+
 func TestSuspensionEndsAndRefusesSessions(t *testing.T) {
 	testenv.RequireRoot(t)
 	test := startPolicyTest(t, "--publish", "--controls=1", "--gateways=1")

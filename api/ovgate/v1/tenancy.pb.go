@@ -267,14 +267,16 @@ func (x *TenantLoad) GetDownloadDemand() float64 {
 
 type ShareLimitsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A gateway requests sessions from the ready control node with the lowest name.
+	// A gateway requests sessions from the ready control node with the lowest silent_gateway_count, and then the lowest name.
 	ControlName string `protobuf:"bytes,1,opt,name=control_name,json=controlName,proto3" json:"control_name,omitempty"`
 	// The control node has had the time to learn the loads of all gateways.
 	IsReady bool `protobuf:"varint,2,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
 	// One for each of the request's loads, in order.
-	Shares        []*TenantShare `protobuf:"bytes,3,rep,name=shares,proto3" json:"shares,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shares []*TenantShare `protobuf:"bytes,3,rep,name=shares,proto3" json:"shares,omitempty"`
+	// The gateways without a verdict that have not called the control node for 5 s.
+	SilentGatewayCount uint32 `protobuf:"varint,405,opt,name=silent_gateway_count,json=silentGatewayCount,proto3" json:"silent_gateway_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShareLimitsResponse) Reset() {
@@ -326,6 +328,13 @@ func (x *ShareLimitsResponse) GetShares() []*TenantShare {
 		return x.Shares
 	}
 	return nil
+}
+
+func (x *ShareLimitsResponse) GetSilentGatewayCount() uint32 {
+	if x != nil {
+		return x.SilentGatewayCount
+	}
+	return 0
 }
 
 type TenantShare struct {
@@ -747,11 +756,12 @@ const file_ovgate_v1_tenancy_proto_rawDesc = "" +
 	"\rsession_count\x18\x03 \x01(\rR\fsessionCount\x12'\n" +
 	"\x0frequested_count\x18\x04 \x01(\rR\x0erequestedCount\x12#\n" +
 	"\rupload_demand\x18\x05 \x01(\x01R\fuploadDemand\x12'\n" +
-	"\x0fdownload_demand\x18\x06 \x01(\x01R\x0edownloadDemand\"\x83\x01\n" +
+	"\x0fdownload_demand\x18\x06 \x01(\x01R\x0edownloadDemand\"\xb6\x01\n" +
 	"\x13ShareLimitsResponse\x12!\n" +
 	"\fcontrol_name\x18\x01 \x01(\tR\vcontrolName\x12\x19\n" +
 	"\bis_ready\x18\x02 \x01(\bR\aisReady\x12.\n" +
-	"\x06shares\x18\x03 \x03(\v2\x16.ovgate.v1.TenantShareR\x06shares\"\xac\x01\n" +
+	"\x06shares\x18\x03 \x03(\v2\x16.ovgate.v1.TenantShareR\x06shares\x121\n" +
+	"\x14silent_gateway_count\x18\x95\x03 \x01(\rR\x12silentGatewayCount\"\xac\x01\n" +
 	"\vTenantShare\x12#\n" +
 	"\rgranted_count\x18\x01 \x01(\rR\fgrantedCount\x12.\n" +
 	"\x13other_session_count\x18\x02 \x01(\rR\x11otherSessionCount\x12!\n" +

@@ -6,6 +6,7 @@
 package arbiter
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -19,6 +20,9 @@ import (
 const (
 	// silenceTimeout ends the count of a gateway that has no verdict, but no longer reaches this node.
 	silenceTimeout = 30 * time.Second
+	// suspicionTimeout outlasts a dead gateway's wait for its verdict, so only a partition changes the arbiter.
+	suspicionTimeout = 5 * time.Second
+	recountInterval  = time.Second
 	// warmupPeriod bounds the wait for the first request of each gateway.
 	warmupPeriod = 3 * time.Second
 )
@@ -37,6 +41,10 @@ type Arbiter struct {
 	// firstRequestAt is that of the first request after silenceTimeout without any.
 	firstRequestAt time.Time
 	isReady        bool
+	// silentCount is the result of countSilentGateways at countedAt. silentSince has the gateways that it then expected.
+	silentCount uint32
+	countedAt   time.Time
+	silentSince map[model.IncarnationID]time.Time
 }
 
 type gatewayLoads struct {
@@ -79,7 +87,7 @@ func (arbiter *Arbiter) ShareLimits(request *ovgatev1.ShareLimitsRequest, now ti
 			others = append(others, gateway)
 		}
 	}
-	response := &ovgatev1.ShareLimitsResponse{IsReady: arbiter.isReady}
+	response := &ovgatev1.ShareLimitsResponse{IsReady: arbiter.isReady, SilentGatewayCount: arbiter.countSilentGateways(now)}
 	for _, load := range request.Loads {
 		share := computeShare(load, others)
 		if load.SessionCount += share.GrantedCount; load.SessionCount > 0 {
@@ -95,6 +103,26 @@ func (arbiter *Arbiter) ShareLimits(request *ovgatev1.ShareLimitsRequest, now ti
 func (arbiter *Arbiter) hasAllGateways() bool {
 	expected, isKnown := arbiter.listGateways()
 	return isKnown && !slices.ContainsFunc(expected, func(id model.IncarnationID) bool { return arbiter.gateways[id] == nil })
+}
+
+// countSilentGateways returns the number of live gateways whose loads may be outdated or missing.
+func (arbiter *Arbiter) countSilentGateways(now time.Time) uint32 {
+	if now.Sub(arbiter.countedAt) < recountInterval {
+		return arbiter.silentCount
+	}
+	expected, _ := arbiter.listGateways() // Without a quorum, these are the last known ones.
+	previous := arbiter.silentSince
+	arbiter.silentCount, arbiter.countedAt, arbiter.silentSince = 0, now, map[model.IncarnationID]time.Time{}
+	for _, id := range expected {
+		since := cmp.Or(previous[id], now)
+		if gateway := arbiter.gateways[id]; gateway != nil {
+			since = gateway.heardAt
+		}
+		if arbiter.silentSince[id] = since; now.Sub(since) > suspicionTimeout {
+			arbiter.silentCount++
+		}
+	}
+	return arbiter.silentCount
 }
 
 func computeShare(load *ovgatev1.TenantLoad, others []*gatewayLoads) *ovgatev1.TenantShare {

@@ -48,6 +48,25 @@ func TestGrantsStayWithinTheLimit(t *testing.T) {
 	expectGrant("after it", 5)(request(1, 14, false, 0, 9))
 }
 
+func TestOnlyALongSilenceOfALiveGatewayCounts(t *testing.T) {
+	live, start := []model.IncarnationID{1, 2, 3}, time.Now()
+	arbiter := New(func(model.IncarnationID) bool { return false }, func() ([]model.IncarnationID, bool) { return live, true })
+	// Gateway 3 never calls, and gets its verdict before the last step.
+	for index, step := range []struct {
+		elapsed  time.Duration
+		caller   uint64
+		expected uint32
+	}{{0, 2, 0}, {5 * time.Second, 1, 0}, {6 * time.Second, 1, 2}, {35 * time.Second, 1, 2}, {36 * time.Second, 2, 1}, {37 * time.Second, 1, 0}} {
+		if index == 5 {
+			live = live[:2]
+		}
+		response, err := arbiter.ShareLimits(&ovgatev1.ShareLimitsRequest{Incarnation: step.caller, Sequence: uint64(index + 1), IsComplete: true}, start.Add(step.elapsed))
+		if err != nil || response.SilentGatewayCount != step.expected {
+			t.Fatalf("after %s: %v with the error %v, expected %d silent gateways", step.elapsed, response, err, step.expected)
+		}
+	}
+}
+
 func TestFairSharesAddUpAndCoverSmallDemands(t *testing.T) {
 	const seed = 37
 	random := rand.New(rand.NewPCG(seed, 0))

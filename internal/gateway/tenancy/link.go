@@ -1,6 +1,7 @@
 package tenancy
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -9,7 +10,8 @@ import (
 )
 
 // Link is the state of the ShareLimits calls to one control node. One goroutine calls BuildRequest and
-// ApplyResponse alternately. The ready control node with the lowest name is the arbiter, which decides.
+// ApplyResponse alternately. The arbiter, which decides, is the ready control node that misses the fewest
+// gateways, and then has the lowest name.
 type Link struct {
 	// Changed is notified when the next request has new content.
 	Changed wait.Signal
@@ -18,6 +20,8 @@ type Link struct {
 	table       *Table
 	controlName string
 	isReady     bool
+	// silentCount is ShareLimitsResponse.SilentGatewayCount.
+	silentCount uint32
 	// hasLoads is set while the control node has all loads, apart from changed.
 	hasLoads bool
 	sequence uint64
@@ -42,7 +46,7 @@ func (table *Table) NewLink() *Link {
 
 func (table *Table) findArbiterLocked() (arbiter *Link) {
 	for _, link := range table.links {
-		if link.isReady && (arbiter == nil || link.controlName < arbiter.controlName) {
+		if link.isReady && (arbiter == nil || cmp.Or(cmp.Compare(link.silentCount, arbiter.silentCount), cmp.Compare(link.controlName, arbiter.controlName)) < 0) {
 			arbiter = link
 		}
 	}
@@ -134,6 +138,7 @@ func (link *Link) ApplyResponse(response *ovgatev1.ShareLimitsResponse, now time
 	previous := table.findArbiterLocked()
 	link.hasLoads = response != nil && len(response.Shares) == len(link.requested)
 	link.controlName, link.isReady = response.GetControlName(), link.hasLoads && response.IsReady
+	link.silentCount = response.GetSilentGatewayCount()
 	arbiter := table.findArbiterLocked()
 	for index, requested := range link.requested {
 		state := requested.state
