@@ -9,6 +9,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -167,7 +168,13 @@ func TestSuspensionEndsAndRefusesSessions(t *testing.T) {
 	test.RunOvgate("tenant", "update", "demo", "--resume")
 	test.waitForFeeds()
 	test.openSessionAs(admin)
-	published, err = dialEcho(endpoint)
+	// The drain in waitForFeeds has closed the public listener, which opens again some time after the undrain.
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		if published, err = dialEcho(endpoint); errors.Is(err, syscall.ECONNREFUSED) {
+			return err
+		}
+		return nil
+	})
 	requireSuccess(t, err)
 	published.Close()
 }
