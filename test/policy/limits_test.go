@@ -9,6 +9,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -100,6 +101,40 @@ func TestSessionLimitCoversTheFleet(t *testing.T) {
 	}
 }
 
+func TestSessionLimitCoversAGatewayThatOneControlNodeDoesNotHear(t *testing.T) {
+	testenv.RequireRoot(t)
+	test := startPolicyTest(t, "--publish", "--gateways=2")
+	endpoints := test.publishEcho()
+	test.RunOvgate("tenant", "update", "demo", "--max-sessions=1")
+	test.waitForFeeds()
+	test.RunSim("fault", "partition", "gateway-0", "control-0")
+	var held net.Conn
+	harness.WaitUntil(t, harness.IOTimeout, func() (err error) {
+		held, err = dialEcho(endpoints[0])
+		return err
+	})
+	defer held.Close()
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		// One refusal can be due to the previous attempt's session.
+		for range 3 {
+			if conn, err := dialEcho(endpoints[1]); err == nil {
+				conn.Close()
+				return errors.New("gateway-1 admits a session beyond the limit")
+			}
+			time.Sleep(300 * time.Millisecond)
+		}
+		return nil
+	})
+	harness.RequireEcho(t, held)
+	held.Close()
+	harness.WaitUntil(t, harness.IOTimeout, func() (err error) {
+		if held, err = dialEcho(endpoints[1]); err == nil {
+			held.Close()
+		}
+		return err
+	})
+}
+
 func TestSuspensionEndsAndRefusesSessions(t *testing.T) {
 	testenv.RequireRoot(t)
 	test := startPolicyTest(t, "--publish", "--controls=1", "--gateways=1")
@@ -133,7 +168,13 @@ func TestSuspensionEndsAndRefusesSessions(t *testing.T) {
 	test.RunOvgate("tenant", "update", "demo", "--resume")
 	test.waitForFeeds()
 	test.openSessionAs(admin)
-	published, err = dialEcho(endpoint)
+	// The drain in waitForFeeds has closed the public listener, which opens again some time after the undrain.
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		if published, err = dialEcho(endpoint); errors.Is(err, syscall.ECONNREFUSED) {
+			return err
+		}
+		return nil
+	})
 	requireSuccess(t, err)
 	published.Close()
 }

@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/test/harness"
 )
@@ -44,6 +47,13 @@ func TestRulesLimitTargetsAndPorts(t *testing.T) {
 	} {
 		test.expectResult(attempt.expected, token, "connect", attempt.target, attempt.port)
 	}
+	test.expectResult("", token, "ping", "service/api", "9")
+	for _, service := range []string{"", "hidden"} {
+		_, err := test.NewControlClient("control-0", token).CheckHostPath(t.Context(), &ovgatev1.CheckHostPathRequest{Service: service, Vm: "db-1"})
+		if connect.CodeOf(err) != connect.CodeNotFound {
+			t.Errorf("the check of db-1 as a backend of %q gave error %v, expected not_found", service, err)
+		}
+	}
 	for range 8 {
 		if greeting, err := test.runAs(token, "connect", "service/mixed", "79"); err != nil || !strings.HasPrefix(greeting, "web-1 ") {
 			t.Fatalf("the service answered %q with the error %v, expected the one backend that the token allows", greeting, err)
@@ -72,6 +82,10 @@ func TestRulesLimitTargetsAndPorts(t *testing.T) {
 	test.OpenEchoSession("web-1", "")
 	if listing, err := test.runAs(lead, "session", "list"); err != nil || !strings.Contains(listing, "web-1") || strings.Contains(listing, "db-1") {
 		t.Errorf("the admin with rules lists the sessions %q with the error %v, expected only those to web-1", listing, err)
+	}
+	otherLead := test.createToken("", "--user=other", "--role=admin", "--allow=web-1:22")
+	if listing, err := test.runAs(otherLead, "session", "list"); err != nil || strings.Contains(listing, "web-1") {
+		t.Errorf("an admin with a rule for another port lists the sessions %q with the error %v, expected none", listing, err)
 	}
 	if rows := test.listTokens(lead); len(rows) != 2 || rows["junior"].CreatorUser != "lead" {
 		t.Errorf("the admin with rules lists %+v, expected its own token and the one that it has created", rows)
