@@ -15,8 +15,8 @@ func TestPlainSnapshotCoversEveryField(t *testing.T) {
 	const exported = `socket.unsent socket.hiddenSilence socket.writeErrno socket.isFinishing socket.isFinDue socket.isReadable socket.mustReadUntilEmpty socket.isRTOCapped
 		readCredit hasReadEOF isClientLost buffer.share buffer.overhead buffer.coveredAckCount buffer.isCompacting buffer.isLocked buffer.isClamped window.extension window.reservedExtension`
 	const rebuilt = `socket.group socket.handler socket.descriptor socket.mayHaveOutput memory isPeerRemote isShared window.periodStart window.periodSize window.isFinal`
-	// An open leg has passed it on.
-	const unused = `preamble`
+	// An open leg has passed preamble on, and only a terminatedLeg sets isDrained.
+	const unused = `preamble isDrained`
 	testenv.RequireListedFields(t, reflect.TypeFor[plainLeg](), exported, rebuilt, unused)
 }
 

@@ -101,7 +101,7 @@ func (leg *plainLeg) growWindow(size int) {
 // the part that is no longer open. It reports whether the caller must review the buffer.
 func (leg *plainLeg) shrinkWindow() bool {
 	window := &leg.window
-	if window.reservedExtension == 0 || leg.buffer.isCompacting || leg.getUnreadSize() > 0 {
+	if window.reservedExtension == 0 || leg.isDrained || leg.buffer.isCompacting || leg.getUnreadSize() > 0 {
 		return false
 	}
 	if window.extension > 0 {

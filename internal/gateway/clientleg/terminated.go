@@ -147,6 +147,7 @@ func (leg *terminatedLeg) reportEnd() {
 // drainSocket moves the input of a lost client to remainder, since only its plaintext tells how the stream ends.
 // The size that the socket holds now bounds the work, even if the client keeps sending.
 func (leg *terminatedLeg) drainSocket() {
+	leg.isDrained = true
 	leg.writeErrno = cmp.Or(leg.writeErrno, uint16(unix.ECONNRESET))
 	for size := leg.getUnreadSize(); size > 0 && leg.inputErr == nil; {
 		count, _ := unix.Read(leg.Descriptor(), leg.group.readBuffer)

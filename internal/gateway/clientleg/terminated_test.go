@@ -27,6 +27,8 @@ type uploadRecorder struct {
 	hasFin, isLost bool
 	// expectedSize is the size of the stream that the leg has announced at the loss.
 	expectedSize int
+	// reservedSize is the sum of the leg's reservations.
+	reservedSize int
 }
 
 func (recorder *uploadRecorder) OnClientData(data []byte) {
@@ -36,9 +38,14 @@ func (recorder *uploadRecorder) OnClientFin([]byte)   { recorder.hasFin = true }
 func (*uploadRecorder) OnClientCredit(int)            {}
 func (*uploadRecorder) OnClientProgress()             {}
 func (*uploadRecorder) ScheduleInput(bool)            {}
-func (*uploadRecorder) ReserveInputMemory(int) int    { return 0 }
-func (*uploadRecorder) ReserveWindowMemory(int) int   { return 0 }
 func (*uploadRecorder) ReserveRoundingMemory(int) int { return 0 }
+func (recorder *uploadRecorder) ReserveInputMemory(size int) int {
+	recorder.reservedSize += size
+	return size
+}
+func (recorder *uploadRecorder) ReserveWindowMemory(size int) int {
+	return recorder.ReserveInputMemory(size)
+}
 func (recorder *uploadRecorder) OnClientLoss(session.Loss) {
 	if recorder.isLost = true; !recorder.leg.CloseAfterFin() {
 		recorder.expectedSize = len(recorder.received) + recorder.leg.CloseAfterInput()
@@ -118,6 +125,25 @@ func TestOnlyCloseNotifyEndsATerminatedUpload(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// The socket is empty after the loss, but its bytes wait in the leg for as long as the guest reads none.
+func TestLostTerminatedLegKeepsItsReservations(t *testing.T) {
+	recorder, client, socket := startTerminatedLeg(t, tls.VersionTLS13)
+	leg := recorder.leg.(*terminatedLeg)
+	leg.reserveExtension(4 << 20)
+	leg.buffer.overhead += int32(recorder.ReserveInputMemory(1 << 20))
+	expectedSize := recorder.reservedSize
+	_, err := client.Write(make([]byte, 40<<10))
+	requireNoError(t, errors.Join(err, socket.CloseWrite()))
+	waitForEvent(t, leg, unix.POLLRDHUP)
+	recorder.OnClientLoss(session.LossReset)
+	leg.SendHeartbeat(time.Second)
+	leg.SendCredit(0, 2*frame.InitialCredit)
+	leg.SendCredit(0, frame.InitialCredit)
+	if leg.remainder.Len() == 0 || recorder.reservedSize != expectedSize {
+		t.Errorf("the leg holds %d bytes with a reservation of %d, expected %d", leg.remainder.Len(), recorder.reservedSize, expectedSize)
 	}
 }
 
