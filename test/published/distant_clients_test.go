@@ -18,8 +18,22 @@ import (
 	"github.com/ovgate/ovgate/test/harness"
 )
 
-// dialFromAfar opens count connections from a namespace behind a link with a round trip of 80 ms.
+// The main goroutine keeps the main thread, whose network namespace os.Getpid names for runScript. A goroutine
+// that enters another namespace could otherwise run on that thread.
+func init() { runtime.LockOSThread() }
+
+// dialFromAfar opens count connections from the namespace of runFromAfar.
 func dialFromAfar(t *testing.T, c *harness.Cluster, endpoint netip.AddrPort, count int) (clients []net.Conn) {
+	runFromAfar(t, c, func() {
+		for range count {
+			clients = append(clients, dialEndpoint(t, endpoint))
+		}
+	})
+	return clients
+}
+
+// runFromAfar calls dial in a namespace behind a link with a round trip of 80 ms.
+func runFromAfar(t *testing.T, c *harness.Cluster, dial func()) {
 	const deviceSetup = "ip link set wan txqueuelen 20000 up; sysctl -q net.ipv4.conf.wan.route_localnet=1; ip address add dev wan "
 	near, err := delaylink.CreateDevice("wan")
 	if err != nil {
@@ -38,14 +52,11 @@ func dialFromAfar(t *testing.T, c *harness.Cluster, endpoint netip.AddrPort, cou
 		closeLink := delaylink.Join(near, far, 80*time.Millisecond)
 		t.Cleanup(func() { _ = closeLink() })
 		runScript(t, c, strconv.Itoa(unix.Gettid()), deviceSetup+"192.0.2.2/24; ip route add default via 192.0.2.1")
-		for range count {
-			clients = append(clients, dialEndpoint(t, endpoint))
-		}
+		dial()
 	})
 	if dialer.Wait(); t.Failed() {
 		t.FailNow()
 	}
-	return clients
 }
 
 // getSendWindow returns the window that the gateway has advertised to conn.

@@ -324,6 +324,24 @@ func TestServerNames(t *testing.T) {
 		third, _ := dialTLS(t, endpoint, certificate.newClientConfig(terminated.DNSName))
 		requireEcho(t, third)
 	})
+	run("the tenant's policy applies", func(t *testing.T, c *harness.Cluster) {
+		limited, _ := publishService(t, c, "limited", echoPort, backends, 1, "--tls", "passthrough")
+		first := dialPassthrough(t, endpoint, limited.DNSName)
+		second, _ := dialTLS(t, endpoint, certificate.newClientConfig(terminated.DNSName))
+		requireEcho(t, second)
+		requireRefusals := func() {
+			harness.WaitUntil(t, waitTimeout, func() error { return checkInputRefusal(net.Dialer{}, endpoint, encodeClientHello(limited.DNSName)) })
+			conn, _ := dialTLS(t, endpoint, certificate.newClientConfig(terminated.DNSName))
+			requireResets(t, time.Now().Add(waitTimeout), conn)
+		}
+		c.RunOvgate("tenant", "update", "demo", "--max-sessions=1")
+		requireRefusals()
+		requireEcho(t, first)
+		requireEcho(t, second)
+		c.RunOvgate("tenant", "update", "demo", "--max-sessions=0", "--suspend")
+		requireResets(t, time.Now().Add(waitTimeout), first, second)
+		requireRefusals()
+	})
 }
 
 // The backups must list a connection from its SYN on, since it may wait for a ServerHello.
