@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -62,8 +63,11 @@ func (fleet *Fleet) publishServices(ctx context.Context, count, vmCount int, mod
 func exchangePublishedEcho(nameServer Node, publication *ovgatev1.Publication, roots *x509.CertPool) error {
 	const timeout = 5 * time.Second
 	response, err := dns.Exchange(new(dns.Msg).SetQuestion(publication.DnsName+".", dns.TypeA), nameServer.getEndpoint(dnsPort))
-	if err != nil || len(response.Answer) == 0 {
-		return errors.Join(fmt.Errorf("%s has no address", publication.DnsName), err)
+	if err != nil {
+		return err
+	}
+	if len(response.Answer) == 0 {
+		return fmt.Errorf("%s has no address: %s", publication.DnsName, dns.RcodeToString[response.Rcode])
 	}
 	conn, err := net.DialTimeout("tcp4", net.JoinHostPort(response.Answer[0].(*dns.A).A.String(), fmt.Sprint(cmp.Or(publication.PublicPort, 443))), timeout)
 	if err != nil {
@@ -76,14 +80,15 @@ func exchangePublishedEcho(nameServer Node, publication *ovgatev1.Publication, r
 	deadlineErr := conn.SetDeadline(time.Now().Add(timeout))
 	_, writeErr := io.WriteString(conn, publication.DnsName)
 	echo := make([]byte, len(publication.DnsName))
-	if _, err := io.ReadFull(conn, echo); err != nil || string(echo) != publication.DnsName {
-		return errors.Join(fmt.Errorf("%s echoed %q", publication.DnsName, echo), deadlineErr, writeErr, err)
+	if count, err := io.ReadFull(conn, echo); err != nil || string(echo) != publication.DnsName {
+		return errors.Join(fmt.Errorf("%s echoed %q", publication.DnsName, echo[:count]), deadlineErr, writeErr, err)
 	}
 	return nil
 }
 
 // recordEchoes measures the time from each service's DNS query to its echo.
 func (fleet *Fleet) recordEchoes(phase string, publications []*ovgatev1.Publication, clientCount int, roots *x509.CertPool) {
+	const maxLoggedFailureCount = 50
 	var failureCount atomic.Int64
 	var clients errgroup.Group
 	clients.SetLimit(clientCount)
@@ -93,13 +98,15 @@ func (fleet *Fleet) recordEchoes(phase string, publications []*ovgatev1.Publicat
 			startTime := time.Now()
 			err := exchangePublishedEcho(fleet.controls[index%controlCount], publication, roots)
 			if durations[index] = time.Since(startTime); err != nil {
-				failureCount.Add(1)
+				if failureCount.Add(1) <= maxLoggedFailureCount {
+					fleet.logf("echo failed after %s: %q", durations[index], err)
+				}
 			}
-			return err
+			return nil
 		})
 	}
-	if err := clients.Wait(); err != nil {
-		fleet.logf("first failed echo: %v", err)
+	if _ = clients.Wait(); failureCount.Load() > 0 {
+		fleet.logRefusals()
 	}
 	fleet.addFigure(phase+"_rate", "sessions/s", float64(len(publications))/time.Since(phaseStart).Seconds())
 	slices.Sort(durations)
@@ -107,6 +114,18 @@ func (fleet *Fleet) recordEchoes(phase string, publications []*ovgatev1.Publicat
 		fleet.addFigure(fmt.Sprint(phase, "_p", percentile), "ms", durations[len(durations)*percentile/100].Seconds()*1000)
 	}
 	fleet.addLimitedFigure(phase+"_unserved", "services", float64(failureCount.Load()), 0)
+}
+
+// logRefusals logs the gateways' counts of refusals, by reason.
+func (fleet *Fleet) logRefusals() {
+	for _, gateway := range fleet.gateways {
+		page, _ := gateway.fetchPage("/metrics") // The next measurement reports a gateway that does not answer.
+		for line := range strings.Lines(page) {
+			if strings.HasPrefix(line, "ovgate_gateway_refusals_total") && !strings.HasSuffix(line, " 0\n") {
+				fleet.logf("gateway %d: %s", gateway.Index, strings.TrimSpace(line))
+			}
+		}
+	}
 }
 
 func (fleet *Fleet) countHealthChecks() (total float64, err error) {
