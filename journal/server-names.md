@@ -65,3 +65,11 @@ Beside four sources that left 4,400 handshakes a second unfinished, on another s
 | Failed sessions of 20,000 | 0; **20**; 0; 0; 0 | **1** |
 
 The one failure was the limit of 5 s. Of the 20, only the first was logged, and it was no timeout. The cores were saturated, so a refusal for overload or for an unheard host is likely. That is not proven, and the next three runs, which printed the reasons, had none.
+
+Three later runs logged every failure. Two had none. The third shared its cores with other tests, and 37 of 20,000 sessions failed: 35 were refused as `overloaded`, one as `ingress_unavailable`, and one reached the limit of 5 s. So the 20 were probably refusals for overload too.
+
+## What an independent test found
+
+**A lost client's input escaped the memory budget.** The leg decrypts what the socket holds, and its next heartbeat found the socket empty and released the window's reservation. The plaintext stayed for up to 10 minutes. The reservations of a drained socket now last until the session ends.
+
+**Python lost requests, but not through the RST for a bare FIN.** That was the first guess. A client sent a POST of 10 to 30,000 bytes and closed at once, without `close_notify`. With TLS 1.2, or with `TCP_NODELAY`, the guest's server got all 45. With TLS 1.3 and Nagle's algorithm it got 5 of 15. The likely cause is the unread session ticket, for which `close` sends a RST and discards the unsent bytes. Disabling tickets should end that, but costs every browser its resumptions, and an HTTP client reads its response. They stay on.
