@@ -8,8 +8,12 @@
 
 **Fix.** If the interface of the guest's last IP packet answers, the other replies to that request are ignored. A changed MAC address is still adopted at once, since the old one does not answer. The preference ends after four requests without an IP packet, because an interface also answers after the address has left it. In two runs of 50 commands, the second interface got no segment and the longest delay was 0.07 s.
 
-**What remains.** The last reply wins before the guest's first IP packet on a host, and after those four requests. Another interface that answers first is used until the preferred one does.
+**Second fix.** The last reply still won before the guest's first IP packet on a host, and after those four requests. With a fixed order of replies, a guest that only answers then never got a packet again. Now the preferred interface stays in use for as long as it answers, and the address that a migration brings is preferred too. In place of the switch, each other interface gets a copy of one packet for each request, and the guest's next IP packet selects the interface. So a wrong choice costs a duplicate, and no longer the traffic.
+
+Under QEMU, a guest dropped all input for 4 s, three times, and always that of its second interface. Its echo came 0.1 to 0.2 s late with and without this fix, probably because the order of its replies varies. So only the unit test shows the gain.
+
+**What remains.** Another interface that answers first is used until the preferred one does.
 
 **Failed attempt.** Letting the answering interfaces take turns after those four requests gained nothing. A guest dropped all input for 8 s, and always that of its second interface. Its echo came 0.3 to 1.3 s after that time, against 0.3 to 0.8 s without the turns (four runs each). No reply shows which interface accepts packets, so only a packet that is sent to it can tell.
 
-**Test.** `TestRepliesOfTwoInterfaces` in `internal/host/datapath/tap`. `hosts/second_interface_after_silence.py` in `test/knownbugs` shows what remains.
+**Test.** `TestRepliesOfTwoInterfaces` and `TestGuestWithSeveralInterfacesGetsItsPackets` in `internal/host/datapath/tap`. Eight of the latter's twelve cases fail without the second fix.

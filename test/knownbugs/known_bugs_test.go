@@ -40,7 +40,7 @@ type knownBug struct {
 
 func TestKnownBugsStillShow(t *testing.T) {
 	testenv.RequireRoot(t)
-	for _, program := range []string{"jq", "libvirtd", "nft", "python3", "qemu-system-x86_64", "socat", "strace", "tcpdump"} {
+	for _, program := range []string{"jq", "libvirtd", "nft", "python3", "qemu-system-x86_64", "socat", "strace"} {
 		testenv.RequireProgram(t, program)
 	}
 	freeCores := partitionCores(t)

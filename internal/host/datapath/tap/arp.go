@@ -16,8 +16,10 @@ const (
 	// idleTimeout is the time without a write after which the next one asks at once. It is below the
 	// time to a verdict, so that the first round of tickles finds the address.
 	idleTimeout = 2 * time.Second
-	// preferredRequestCount is the number of ARP requests after a guest's IP packet for which the interface of that packet is preferred.
+	// preferredRequestCount is the number of ARP requests after a guest's IP packet for which no other interface gets a packet.
 	preferredRequestCount = 4
+	// maxCandidateCount bounds the other interfaces that wait for a packet. Further ones wait for the next request.
+	maxCandidateCount = 16
 )
 
 // startTime is the origin of the monotonic times in this package.
@@ -31,6 +33,8 @@ var broadcastMAC = [6]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
 //
 // Linux answers that request on every interface, also one on which it accepts no packet. So the reply of
 // the interface that has sent the last IP packet outranks the others, in whichever order they arrive.
+// No reply shows that the address has moved to another interface. So while the guest sends no IP packet,
+// each other interface gets a copy of one packet for each request, and the guest's answer decides.
 type neighbor struct {
 	// mac holds the address in its first 6 bytes.
 	mac atomic.Uint64
@@ -40,12 +44,24 @@ type neighbor struct {
 	nextCheck time.Duration
 	// requestCount is the number of ARP requests so far.
 	requestCount atomic.Uint64
+	// candidates passes the addresses of the other interfaces from the reader to the writer.
+	candidates chan [6]byte
 
-	// The other fields belong to the reader. preferredMAC is the source of the last IP packet, while requestCount is below preferenceEnd.
+	// The other fields belong to the reader. preferredMAC is the source of the last IP packet.
+	// There are no candidates while requestCount is below preferenceEnd.
 	preferredMAC  [6]byte
 	preferenceEnd uint64
-	// answeredRequestCount is the requestCount at the last frame from preferredMAC.
-	answeredRequestCount uint64
+	// nextRequestCount is the requestCount from which on a reply is the first to its request.
+	nextRequestCount uint64
+}
+
+// initialize sets the first address. isKnown means that the guest has used it, or that the hypervisor has stated it.
+func (guest *neighbor) initialize(mac [6]byte, isKnown bool) {
+	guest.candidates = make(chan [6]byte, maxCandidateCount)
+	guest.setMAC(mac)
+	if isKnown {
+		guest.preferredMAC, guest.preferenceEnd = mac, 1+preferredRequestCount
+	}
 }
 
 func (guest *neighbor) setMAC(mac [6]byte) {
@@ -74,19 +90,29 @@ func (guest *neighbor) confirmMAC(mac [6]byte) {
 // handlePacketSource takes the source of a frame with an IP packet from the guest's address.
 func (guest *neighbor) handlePacketSource(mac [6]byte) {
 	count := guest.requestCount.Load()
-	guest.preferredMAC, guest.preferenceEnd, guest.answeredRequestCount = mac, count+1+preferredRequestCount, count
+	guest.preferredMAC, guest.preferenceEnd, guest.nextRequestCount = mac, count+1+preferredRequestCount, count+1
 	guest.confirmMAC(mac)
 }
 
 // handleReplySource takes the sender of an ARP reply for the guest's address.
 func (guest *neighbor) handleReplySource(mac [6]byte) {
-	switch count := guest.requestCount.Load(); {
-	case mac == guest.preferredMAC:
-		guest.answeredRequestCount = count
-	case count == guest.answeredRequestCount && count < guest.preferenceEnd:
+	count := guest.requestCount.Load()
+	if count >= guest.nextRequestCount {
+		guest.nextRequestCount = count + 1
+		guest.confirmMAC(mac)
 		return
 	}
-	guest.confirmMAC(mac)
+	selected, other := guest.getMAC(), mac
+	if mac == guest.preferredMAC {
+		selected, other = other, selected
+	}
+	guest.confirmMAC(selected)
+	if other != selected && count >= guest.preferenceEnd {
+		select {
+		case guest.candidates <- other:
+		default:
+		}
+	}
 }
 
 // isResolutionDue reports whether an ARP request must accompany a write at the time now.

@@ -110,7 +110,7 @@ func Open(config Config) (*Device, error) {
 	device.identity = setup.identity
 	guestMAC := setup.mac
 	copy(guestMAC[:], config.MAC)
-	device.neighbor.setMAC(guestMAC)
+	device.neighbor.initialize(guestMAC, config.MAC != nil)
 	device.file = os.NewFile(uintptr(descriptor), "tap")
 	if device.raw, err = device.file.SyscallConn(); err != nil {
 		return nil, errors.Join(err, device.file.Close())

@@ -113,10 +113,10 @@ func TestRepliesOfTwoInterfaces(t *testing.T) {
 		senders      [][6]byte
 		expected     [6]byte
 	}{
-		"the interface in use is first":     {1, [][6]byte{guestMAC, otherMAC}, guestMAC},
-		"the interface in use is last":      {1, [][6]byte{otherMAC, guestMAC}, guestMAC},
-		"the address has changed":           {1, [][6]byte{otherMAC}, otherMAC},
-		"the interface is no longer in use": {preferredRequestCount + 1, [][6]byte{guestMAC, otherMAC}, otherMAC},
+		"the interface in use is first":      {1, [][6]byte{guestMAC, otherMAC}, guestMAC},
+		"the interface in use is last":       {1, [][6]byte{otherMAC, guestMAC}, guestMAC},
+		"the address has changed":            {1, [][6]byte{otherMAC}, otherMAC},
+		"the guest has been silent for long": {preferredRequestCount + 1, [][6]byte{guestMAC, otherMAC}, guestMAC},
 	} {
 		device := &Device{}
 		device.handleFrame(newFrame(RouterMAC, guestMAC, []byte{8, 0}, make([]byte, 12), guestAddress[:], ingressAddress[:]), &countingHandler{})

@@ -44,6 +44,11 @@ func (device *Device) writeFrames(descriptor uintptr) {
 	isResolutionDue := device.neighbor.isResolutionDue(time.Since(startTime))
 	writeFrameHeader(writer.header[:], device.getOwnMAC(), device.neighbor.getMAC(), uint16(header.IPv4ProtocolNumber))
 	writer.writePackets(descriptor)
+	for range len(device.neighbor.candidates) {
+		writeFrameHeader(writer.header[:], device.getOwnMAC(), <-device.neighbor.candidates, uint16(header.IPv4ProtocolNumber))
+		// A later write repeats a copy that fails.
+		_ = writer.writeFrame(descriptor, writer.packets[:1])
+	}
 	if isResolutionDue {
 		// A later write repeats a request that fails.
 		_, _ = unix.Write(int(descriptor), buildARPRequest(writer.header[:], writer.packets[0], device.getOwnMAC()))
@@ -53,14 +58,19 @@ func (device *Device) writeFrames(descriptor uintptr) {
 func (writer *writer) writePackets(descriptor uintptr) {
 	for packets := writer.packets; len(packets) > 0; {
 		count := packet.CountCoalescible(packets[:min(len(packets), maxSegmentCount)])
-		writer.buildFrame(packets[:count])
-		// A TAP device has no send buffer to wait for: the call runs the receiver's network stack and returns.
-		if _, _, errno := unix.RawSyscall(unix.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&writer.vectors[0])), uintptr(len(writer.vectors))); errno != 0 {
+		if writer.writeFrame(descriptor, packets[:count]) != 0 {
 			writer.failedCount += count
 		}
-		clear(writer.vectors)
 		packets = packets[count:]
 	}
+}
+
+func (writer *writer) writeFrame(descriptor uintptr, segments [][]byte) unix.Errno {
+	writer.buildFrame(segments)
+	// A TAP device has no send buffer to wait for: the call runs the receiver's network stack and returns.
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&writer.vectors[0])), uintptr(len(writer.vectors)))
+	clear(writer.vectors)
+	return errno
 }
 
 // buildFrame points writer.vectors to the frame that carries segments.
