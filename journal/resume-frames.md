@@ -45,4 +45,35 @@ So padding the last segments can save at most 14% and 23%, and adds about a thir
 
 Its tail loss probe follows after two round trips and about 2 ms, which is less than the paths' own target delay, so the gateway cannot acknowledge in time. The agent could put the probe into `snoop.Cache` instead of sending it. By reasoning, a real tail loss then costs 50 ms, and a guest that sees no duplicate ACK takes the probe for a repair and reduces its window. Neither variant was built.
 
-The second of three consecutive migrations in another profiled run stalled for 5.3 s, with the gateway, the agent, the guest and the generator each busy for about 4 s. Its cause is unknown.
+## The stall of 5.3 s was two pauses
+
+The second of three consecutive migrations in another profiled run stalled for 5.3 s. That series migrated the VM every 5 s with a pause of 3 s, so each resume had 2 s before the next pause. A message that needed slightly longer also waited for that pause, and the series counted it against the earlier resume.
+
+The same series on four busy cores reproduces it. Replies that arrived in each 250 ms after a resume:
+
+| Longest stall, ms | First 2 s | 2 to 2.25 s | Until 4.75 s | Later |
+| --- | --- | --- | --- | --- |
+| 1,409 | 7,800 to 15,800, until 1.5 s | 0 | 0 | 0 |
+| 5,130 | 3,800 to 10,100 | 51 | 0 | 347 |
+| 6,953 | 3,200 to 11,100 | 1,494 | 0 | Over 10,000 |
+
+| Interval between the migrations | Longest stall of each resume, s |
+| --- | --- |
+| 5 s, three runs | 1.6, 1.8, 4.6, 1.9; 1.5, 5.2, 5.8, 12.9, 7.8, 3.1; 1.4, 5.1, 1.3, 7.0, 2.1 |
+| 6 to 9 s, five runs | 1.2 to 2.3, in 15 resumes |
+
+The backlog of one pause then adds to the next, which gives the longer values. The 4.6 s fell into the next pause and were not traced. The scenarios of `make bench` migrate once and have no such error. The stalls above 2 s are real: the cores were shared with other work, and the busiest was occupied for most of each stall.
+
+What else those runs showed, with 18,000 sessions and one gateway:
+
+- A capture of every 256th session has no wasted round trip. A session gets its whole backlog in one frame, the guest answers within 2 ms, and the gateway's ACK follows 50 to 120 ms later. The stall is the wait for that session's turn.
+- The guest sends 8,000 to 19,000 tail loss probes among about 75,000 frames. Its TAP queue drops up to 7,000 frames, and it has up to 11,000 timeouts.
+- About one D-SACK for each session looked like a spurious retransmission. In the capture, a later message repeats 8 bytes in the same frame.
+- The gateway's profile is flat: writes to clients 32%, of which credit frames 6%; reads from them 18%; the guest's segments 16%; `sendmmsg` 11%.
+
+| ACKs yield to sparse connections for | Longest stalls, s | The guest's loss probes, thousands |
+| --- | --- | --- |
+| 40 ms, one run | 1.2, 2.3, 1.7 | 19, 17, 12 |
+| 0 ms, the runs before and after it | 1.4, 1.3, 1.5; 1.5, 2.0, 1.4 | 22, 8, 8; 20, 9, 15 |
+
+That establishes no gain, so the 40 ms stay.
