@@ -70,3 +70,16 @@ An independent check once saw a session continue 1.0 s after a cut, at 20% loss 
 | After | 0.18 | 0.70 | 1.44 |
 
 **These repairs do not shorten it.** In the captures, some sessions got their first packet only after 0.5 to 0.7 s, while others of that host were served. That fits a wait for the path's window, whose probes and receipts are lost too, but was not traced inside the gateway. Others got their ICMP errors after 0.3 to 0.7 s, and a retransmission that is then lost waits another 500 ms for the repair's repeat.
+
+### Inside the gateway
+
+A later trace logged each turn after the path's recovery, with three cuts of 3 s on four busy cores. No flow was paced, and the VMs' windows stayed at 1.5 MB with at most 0.6 MB in use. The path's window of 0.7 to 3.5 MB was nearly full at a third to two fifths of the turns, at a round trip of 10 to 35 ms. The 400 sessions have a backlog of about 16 MB by calculation, so many wait in the bulk queue. In the first 500 ms of two recoveries, that queue got 149 and 340 turns, against 1,940 and 2,891 for ACKs and repairs, and 928 and 848 for sparse connections.
+
+Smaller bulk turns should therefore have let each session begin sooner. They did not, in three alternating runs of 1,200 cases:
+
+| A bulk turn's data | p99 until the first byte | Over 0.5 s | p99 of the longest silence |
+| --- | --- | --- | --- |
+| Up to 128 KiB | 0.66, 0.68, 0.54 | 52, 49, 15 | 1.18, 1.07, 1.13 |
+| Up to 12 KiB | 0.78, 0.76, 0.57 | 76, 80, 15 | 1.08, 1.14, 1.13 |
+
+By reasoning, the bulk queue's share is counted in turns, so smaller turns only give it fewer bytes. A larger share of the turns after a recovery was not tried.
