@@ -40,6 +40,7 @@ import (
 	"github.com/ovgate/ovgate/internal/cluster/pki"
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/host/datapath"
+	"github.com/ovgate/ovgate/internal/host/datapath/fastpath"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/libvirt"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/qemu"
 	"github.com/ovgate/ovgate/internal/host/placement"
@@ -147,7 +148,14 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 	if options.getBufferTime == nil {
 		options.getBufferTime = time.Now
 	}
+	var fastPath *fastpath.Path
+	if config.FastPathDevice != "" {
+		if fastPath, err = fastpath.Open(config.FastPathDevice, socket.Endpoint()); err != nil {
+			return daemon.WrapSettingError("fast-path-device", err)
+		}
+	}
 	agent.plane = datapath.New(datapath.Config{
+		FastPath:   fastPath,
 		Socket:     socket,
 		Mesh:       agent.mesh,
 		InnerMTU:   config.MTU - tunnel.Overhead,
@@ -249,6 +257,9 @@ func (agent *Agent) shutDown() (err error) {
 		err = errors.Join(err, agent.closers[index]())
 	}
 	agent.goroutines.Wait()
+	if agent.plane != nil {
+		err = errors.Join(err, agent.plane.CloseFastPath())
+	}
 	return err
 }
 

@@ -27,12 +27,15 @@ const (
 
 // Config holds the settings of a host agent. AddFlags describes each.
 type Config struct {
-	daemon.Config         `yaml:",inline"`
-	DataDirectory         string   `yaml:"data-dir"`
-	Controls              []string `yaml:"controls"`
-	TunnelListen          string   `yaml:"tunnel-listen"`
-	APISocket             string   `yaml:"api-socket"`
-	MTU                   int      `yaml:"mtu"`
+	daemon.Config `yaml:",inline"`
+	DataDirectory string   `yaml:"data-dir"`
+	Controls      []string `yaml:"controls"`
+	TunnelListen  string   `yaml:"tunnel-listen"`
+	APISocket     string   `yaml:"api-socket"`
+	MTU           int      `yaml:"mtu"`
+	// FastPathDevice saves two thirds of the agent's CPU time on interactive traffic. It is off because its packets bypass
+	// the host's firewall and IPsec, so turn it on where the underlay needs neither (journal/host-fast-path.md).
+	FastPathDevice        string   `yaml:"fast-path-device"`
 	IngressRanges         []string `yaml:"ingress-range"`
 	Libvirt               bool     `yaml:"libvirt"`
 	LibvirtSocket         string   `yaml:"libvirt-socket"`
@@ -51,6 +54,8 @@ func (config *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.TunnelListen, "tunnel-listen", config.TunnelListen, "underlay `IP[:PORT]` for Geneve (default port 6081); it must not change while VMs run")
 	flags.StringVar(&config.APISocket, "api-socket", config.APISocket, "`path` of the unix socket for the hypervisor's events")
 	flags.IntVar(&config.MTU, "mtu", config.MTU, "MTU of the underlay")
+	flags.StringVar(&config.FastPathDevice, "fast-path-device", config.FastPathDevice,
+		"underlay `device` on which the kernel carries established connections, past this host's firewall and IPsec (default: none)")
 	flags.StringSliceVar(&config.IngressRanges, "ingress-range", config.IngressRanges, "the control nodes' ingress `prefixes`, whose traffic the agent takes from QEMU's TAP devices")
 	flags.BoolVar(&config.Libvirt, "libvirt", config.Libvirt, "follow the libvirt domains whose UUID is the provider_id of a VM")
 	flags.StringVar(&config.LibvirtSocket, "libvirt-socket", config.LibvirtSocket, "`path` of the read-write socket of libvirtd or virtqemud")

@@ -53,6 +53,10 @@ type testbed struct {
 	resolverFile string
 	// gatewayProgram, if set, replaces ovgated for the gateways.
 	gatewayProgram string
+	// hostFlags are further flags of the agents. vm and port are those of the guest.
+	hostFlags []string
+	vm        host.VM
+	port      host.TAPPort
 }
 
 func startTestbed(t *testing.T, gatewayFlags ...string) *testbed {
@@ -104,8 +108,8 @@ func (bed *testbed) startGateway(name string, flags ...string) {
 }
 
 func (bed *testbed) startHost(name, address string) {
-	bed.startDaemon(name, "host", "--controls", machineAddresses["control-0"]+":7444", "--data-dir", bed.getPath(name),
-		"--api-socket", bed.getPath(name+".sock"), "--tunnel-listen", address)
+	flags := []string{"--controls", machineAddresses["control-0"] + ":7444", "--data-dir", bed.getPath(name), "--api-socket", bed.getPath(name + ".sock"), "--tunnel-listen", address}
+	bed.startDaemon(name, "host", append(flags, bed.hostFlags...)...)
 }
 
 func (bed *testbed) waitForHosts(expectedCount int) {
@@ -200,7 +204,7 @@ func (bed *testbed) createGuest() {
 	if err := duplex.RunInNamespace(bed.prefix+"web", func() error { return netlink.LinkAdd(device) }); err != nil {
 		bed.t.Fatal(err)
 	}
-	defer device.Fds[0].Close()
+	bed.t.Cleanup(func() { device.Fds[0].Close() })
 	bed.run("web", "ip address add "+guestAddress+"/24 dev eth0", "ip link set eth0 up", "ip route add default dev eth0")
 
 	vm := host.VM{ID: model.NewVMID(), VNI: guestVNI, Address: netip.MustParseAddr(guestAddress)}
@@ -209,7 +213,8 @@ func (bed *testbed) createGuest() {
 	register := bed.newOvgateCommand("vm", "import", "-")
 	register.Stdin = strings.NewReader(fmt.Sprintf("provider_id,name,overlay,address,host,id\nweb,web,default,%s,host-0,%s\n", guestAddress, vm.ID))
 	bed.requireSuccess(register)
-	if _, err := host.NewClient(bed.getPath("host-0.sock")).Attach(bed.t.Context(), vm, 0, host.TAPPort{File: device.Fds[0]}); err != nil {
+	bed.vm, bed.port = vm, host.TAPPort{File: device.Fds[0]}
+	if _, err := host.NewClient(bed.getPath("host-0.sock")).Attach(bed.t.Context(), vm, 0, bed.port); err != nil {
 		bed.t.Fatal(err)
 	}
 	bed.guest = duplex.ListenInNamespace(bed.t, "web", bed.prefix+"web")

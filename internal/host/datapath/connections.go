@@ -29,7 +29,9 @@ func (attached *Attachment) subscribeGateways(gateways []model.IncarnationID) {
 func (attached *Attachment) AddConnections(encoded []byte) error {
 	attached.mutex.Lock()
 	previousCount, previousFenceCount := attached.connections.Len(), attached.connections.CountUnverifiedFences()
+	held := attached.holdAllFlowsLocked()
 	err := attached.connections.AddUnverified(encoded)
+	attached.releaseFlowsLocked(held)
 	hasNewConnection := attached.connections.Len() > previousCount || attached.connections.CountUnverifiedFences() > previousFenceCount
 	attached.mutex.Unlock()
 	if err == nil && hasNewConnection {

@@ -43,6 +43,7 @@ func (attached *Attachment) ReplacePort(port TAPPort, apply func() error) error 
 	}
 	attached.deliveryMutex.Lock()
 	attached.device = device
+	attached.closeBypass()
 	attached.deliveryMutex.Unlock()
 	if err := previous.Close(); err != nil {
 		attached.plane.Logger.Warn("port not closed", "vm", attached.vm.ID, "error", err)

@@ -41,8 +41,11 @@ func (attached *Attachment) decideClaims(gateway model.IncarnationID, epoch mode
 	attached.mutex.Lock()
 	defer attached.mutex.Unlock()
 	var changes []byte
+	var held heldFlows
+	defer func() { attached.releaseFlowsLocked(held) }()
 	for index, pending := range results {
 		key := pending.Claim.Connection
+		attached.holdFlowLocked(key, &held)
 		previousHolder := attached.connections.GetIncarnation(key)
 		result, encoded := attached.connections.ApplyClaim(gateway, pending.Claim, epoch, attached.Epoch())
 		if result.Outcome == model.ClaimGranted && previousHolder != gateway {
@@ -55,15 +58,23 @@ func (attached *Attachment) decideClaims(gateway model.IncarnationID, epoch mode
 	attached.requestQueriesLocked()
 }
 
+// getConnectionKey takes a gateway's segment or ICMP message.
+func getConnectionKey(inbound *packet.Packet) conntrack.Key {
+	if inbound.TCP != nil {
+		return getInboundKey(inbound)
+	}
+	key := conntrack.Key{Gateway: inbound.Source}
+	key.GuestPort, key.GatewayPort = inbound.GetQuotedPorts()
+	return key
+}
+
 // admitInboundLocked reports whether inbound is from its connection's holder, and appends to changes for the state file.
 func (attached *Attachment) admitInboundLocked(inbound *inboundPacket, changes *[]byte) bool {
-	key := conntrack.Key{Gateway: inbound.Source}
+	key := getConnectionKey(&inbound.Packet)
 	var flags header.TCPFlags
 	var sequence seqnum.Value
 	if inbound.TCP != nil {
-		key, flags, sequence = getInboundKey(&inbound.Packet), inbound.TCP.Flags(), seqnum.Value(inbound.TCP.SequenceNumber())
-	} else {
-		key.GuestPort, key.GatewayPort = inbound.GetQuotedPorts()
+		flags, sequence = inbound.TCP.Flags(), seqnum.Value(inbound.TCP.SequenceNumber())
 	}
 	isAdmitted, encoded := attached.connections.AdmitInbound(key, inbound.gateway, inbound.isForeign, flags, sequence)
 	*changes = append(*changes, encoded...)

@@ -45,12 +45,18 @@ func receiveValue[Value any](t testing.TB, channel <-chan Value) (value Value) {
 	return value
 }
 
+type testGateway struct {
+	gateway       *mesh.Peer
+	gatewaySocket *tunnel.Socket
+	verdict       *ovgatev1.Signed
+}
+
 // testPath is a Plane with testVM and one gateway. The test is its receiving goroutine.
 type testPath struct {
 	plane    *Plane
 	attached *Attachment
 	inbound  *inboundBatch
-	gateway  *mesh.Peer
+	testGateway
 	// header is that of the data packets in both directions.
 	header tunnel.Header
 }
@@ -63,7 +69,7 @@ func listenOnLoopback(t testing.TB, interceptor tunnel.Interceptor) *tunnel.Sock
 }
 
 // newTestMesh returns the mesh of a host that knows one gateway, whose socket nothing reads.
-func newTestMesh(t testing.TB, socket *tunnel.Socket) (*mesh.Mesh, *mesh.Peer) {
+func newTestMesh(t testing.TB, socket *tunnel.Socket) (*mesh.Mesh, testGateway) {
 	authority, err := pki.NewAuthority()
 	requireSuccess(t, err)
 	newNode := func(role ovgatev1.Role) (*pki.Credentials, *mesh.Identity) {
@@ -81,14 +87,17 @@ func newTestMesh(t testing.TB, socket *tunnel.Socket) (*mesh.Mesh, *mesh.Peer) {
 	requireSuccess(t, err)
 
 	signer, gatewayIdentity := newNode(ovgatev1.Role_ROLE_CONTROL)
-	endpoint := listenOnLoopback(t, nil).Endpoint()
+	gatewaySocket := listenOnLoopback(t, nil)
+	endpoint := gatewaySocket.Endpoint()
 	registration := gatewayIdentity.NewRegistration(pki.Identity{Role: ovgatev1.Role_ROLE_GATEWAY, Name: "gateway"}, endpoint)
 	registration.IngressAddress, registration.DataPorts = ingressAddress.String(), []uint32{uint32(endpoint.Port())}
 	signed, err = signer.Sign(registration)
 	requireSuccess(t, err)
 	gateway, err := peers.AddRegistration(signed)
 	requireSuccess(t, err)
-	return peers, gateway
+	verdict, err := signer.Sign(&ovgatev1.Verdict{Incarnation: registration.Incarnation, Gateway: "gateway", IngressAddress: registration.IngressAddress})
+	requireSuccess(t, err)
+	return peers, testGateway{gateway, gatewaySocket, verdict}
 }
 
 func newTestPath(t testing.TB, port Port, interceptor tunnel.Interceptor) testPath {
@@ -104,7 +113,7 @@ func newTestPath(t testing.TB, port Port, interceptor tunnel.Interceptor) testPa
 	requireSuccess(t, err)
 	t.Cleanup(attached.Disconnect)
 	plane.UpdateEpochs(table)
-	return testPath{plane, attached, plane.newInboundBatch(), gateway, tunnel.Header{VM: testVM.ID, VNI: testVM.VNI, Epoch: 1, Incarnation: gateway.Incarnation}}
+	return testPath{plane, attached, plane.newInboundBatch(), gateway, tunnel.Header{VM: testVM.ID, VNI: testVM.VNI, Epoch: 1, Incarnation: gateway.gateway.Incarnation}}
 }
 
 // newRecordedPath has a guest that ignores what it receives.

@@ -7,12 +7,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/datapath/fastpath"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
 type metrics struct {
 	inbound, outbound, forwarded     trafficCounter
+	fastPackets                      *prometheus.CounterVec
 	drops, claims                    *prometheus.CounterVec
 	tickles, resets, retransmissions prometheus.Counter
 }
@@ -59,12 +61,20 @@ func newMetrics(plane *Plane) *metrics {
 		inbound:         newTrafficCounter("to_guest"),
 		outbound:        newTrafficCounter("from_guest"),
 		forwarded:       newTrafficCounter("forwarded"),
+		fastPackets:     newCounters("fast_path_packets_total", "The part of ovgate_host_packets_total that the kernel has carried.", "direction"),
 		drops:           newCounters("dropped_packets_total", "Dropped packets, by reason.", "reason"),
 		claims:          newCounters("session_claims_total", "Gateways' claims on guest connections, by outcome.", "outcome"),
 		tickles:         newCounters("tickle_acks_total", "Tickle ACKs sent to guests.").WithLabelValues(),
 		resets:          newCounters("resets_total", "Resets sent to guests for dead gateways.").WithLabelValues(),
 		retransmissions: newCounters("retransmitted_packets_total", "Segments that the agent retransmitted for its guests.").WithLabelValues(),
 	}
+}
+
+func (m *metrics) countFastPathTraffic(toGuest, fromGuest fastpath.Traffic) {
+	m.inbound.countTraffic(toGuest.PacketCount, toGuest.ByteCount)
+	m.outbound.countTraffic(fromGuest.PacketCount, fromGuest.ByteCount)
+	m.fastPackets.WithLabelValues("to_guest").Add(float64(toGuest.PacketCount))
+	m.fastPackets.WithLabelValues("from_guest").Add(float64(fromGuest.PacketCount))
 }
 
 func (m *metrics) countClaim(outcome model.ClaimOutcome) {

@@ -83,6 +83,7 @@ func (plane *Plane) applyPathMTU(source netip.AddrPort, probe *tunnel.Probe) {
 		return mtu == plane.InnerMTU || plane.Mesh.GetPeer(key.incarnation) == nil
 	})
 	plane.mtus.reduced.Store(&reduced)
+	plane.updateAllFlows((*Attachment).reviewFlowsLocked)
 }
 
 // getInnerMTU returns the size of the largest packet for a TCP port of the current gateway.

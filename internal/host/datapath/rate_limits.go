@@ -46,7 +46,11 @@ func (plane *Plane) ApplyRateLimit(gateway *mesh.Peer, message *ovgatev1.RateLim
 		return fmt.Errorf("apply rate limit: data_port_index is %d, and the gateway has %d data ports", message.DataPortIndex, len(gateway.DataEndpoints))
 	}
 	if attached := plane.GetAttachment(id); attached != nil {
+		hadLimits := attached.rateLimits.hasLimits.Load()
 		attached.rateLimits.setLimit(gateway.DataEndpoints[message.DataPortIndex], float64(message.DatagramsPerSecond), plane.getUptime())
+		if !hadLimits {
+			attached.reviewFlows()
+		}
 	}
 	return nil
 }
@@ -64,6 +68,12 @@ func (limits *rateLimits) setLimit(endpoint netip.AddrPort, rate float64, now ti
 	limit := limits.byEndpoint[endpoint]
 	limit.rate, limit.endTime = rate, now+rateLimitLifetime
 	limits.hasLimits.Store(true)
+}
+
+func (limits *rateLimits) removeExpired(now time.Duration) {
+	limits.mutex.Lock()
+	defer limits.mutex.Unlock()
+	limits.removeExpiredLocked(now)
 }
 
 func (limits *rateLimits) removeExpiredLocked(now time.Duration) {

@@ -48,7 +48,10 @@ func (attached *Attachment) shouldCacheLocked(key conntrack.Key, outbound *packe
 	r.cache.UpdateTimestamp(key, outbound, now)
 	isTracked, retransmissionDelay := attached.connections.TrackGuestSequence(key, start, end, now)
 	if retransmissionDelay >= minGuestTimeout {
-		r.lossUntil = now + lossPeriod
+		wasLossy := now < r.lossUntil
+		if r.lossUntil = now + lossPeriod; !wasLossy {
+			attached.reviewFlowsLocked()
+		}
 	}
 	isLossy := now < max(r.lossUntil, time.Duration(attached.plane.lossUntil.Load()))
 	// Without timestamps, a SYN cookie or a repeated SYN-ACK gives Linux no RTT sample, and its first timeout is then 3 s.
@@ -71,6 +74,7 @@ func (attached *Attachment) inspectAckLocked(key conntrack.Key, inbound *packet.
 	plane := attached.plane
 	if len(inbound.ListSACKBlocks()) > 0 {
 		plane.lossUntil.Store(int64(plane.getUptime() + lossPeriod))
+		plane.endLease()
 		if gateway := plane.Mesh.GetPeer(attached.connections.GetIncarnation(key)); gateway != nil {
 			plane.requestMTUCheck(gateway, key.GatewayPort)
 		}

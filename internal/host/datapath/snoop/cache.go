@@ -96,6 +96,9 @@ type Cache struct {
 // IsEmpty reports whether the Cache holds no segment.
 func (cache *Cache) IsEmpty() bool { return len(cache.connections) == 0 }
 
+// HasSegments reports whether the Cache holds a segment of the connection key.
+func (cache *Cache) HasSegments(key conntrack.Key) bool { return cache.connections[key] != nil }
+
 // Store copies a TCP packet that the guest has sent, if it occupies sequence numbers and there is
 // room. It returns the time at which Retransmit is due for that connection.
 func (cache *Cache) Store(key conntrack.Key, outbound *packet.Packet, now time.Duration) (deadline time.Duration) {

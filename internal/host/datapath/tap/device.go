@@ -42,6 +42,8 @@ type Config struct {
 	// ReachesGuest, unless it is nil, is asked for each batch toward the guest. The batch is dropped
 	// if it returns false, since the device may then lead to another guest.
 	ReachesGuest func() bool
+	// AllowsBypass reports whether the frames of a redirected device may skip ReachesGuest and the device's qdisc.
+	AllowsBypass func() bool
 }
 
 // Device is an open TAP device.
@@ -53,6 +55,7 @@ type Device struct {
 	router       netip.Addr
 	isRedirected bool
 	reachesGuest func() bool
+	allowsBypass func() bool
 	// readerDone is closed when the goroutine of StartReading has returned. It is nil before StartReading.
 	readerDone chan struct{}
 	writer     writer
@@ -99,7 +102,7 @@ func Open(config Config) (*Device, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open TAP device %q: %w", config.Name, err)
 	}
-	device := &Device{router: config.Router, isRedirected: config.IsRedirected, reachesGuest: config.ReachesGuest}
+	device := &Device{router: config.Router, isRedirected: config.IsRedirected, reachesGuest: config.ReachesGuest, allowsBypass: config.AllowsBypass}
 	setup := config.Setup
 	if setup == nil || probeDevice(descriptor) == unix.EBADFD {
 		if setup, err = configureDescriptor(descriptor, Identify(config)); err != nil {

@@ -203,7 +203,7 @@ func (f *Follower) activateLocked(trigger string) error {
 		return nil
 	}
 	mac, _ := net.ParseMAC(f.record.Process.Mac) // A domain without an interface has none.
-	port := tap.Config{File: f.link.File, Setup: f.link.Setup, MAC: mac, IsRedirected: true, ReachesGuest: f.holdsDevices}
+	port := tap.Config{File: f.link.File, Setup: f.link.Setup, MAC: mac, IsRedirected: true, ReachesGuest: f.holdsDevices, AllowsBypass: f.newBypassCheckLocked()}
 	if err := f.agent.ConnectVM("activate_"+trigger, f.record.Vm, port, f.connections, func(table *placement.Table, now time.Time) error {
 		// No migration leads to epoch 1, so only the attach command stands behind it.
 		if entry.Role == placement.RoleRunning || epoch == 1 {

@@ -71,6 +71,12 @@ func (f *Follower) holdsDevices() bool {
 	return isHeld
 }
 
+// newBypassCheckLocked returns tap.Config.AllowsBypass. A persistent device may lead to another guest at any time, so it needs a check for each batch.
+func (f *Follower) newBypassCheckLocked() func() bool {
+	link, hasTransientDevices := f.link, f.record.RequiresTransientDevices && !f.set.AcceptsPersistentTAPs
+	return func() bool { return hasTransientDevices && !link.HasOutboundRate() && f.holdsDevices() }
+}
+
 // checkDevice refuses a persistent device, unless the agent accepts those or has done so when it attached the process of record.
 func (set *Set) checkDevice(record *ovgatev1.QEMURecord, guest redirect.Interface) error {
 	if set.AcceptsPersistentTAPs || !record.RequiresTransientDevices {

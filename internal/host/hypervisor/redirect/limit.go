@@ -18,7 +18,7 @@ const (
 // A policer on the hypervisor's device cannot do that: it ends the classification of the frames that it
 // passes, so the redirection has to precede it. The limit is a qdisc of the agent's device instead.
 func (link *Link) SetOutboundRate(rate uint64) error {
-	if rate == link.outboundRate {
+	if rate == link.outboundRate.Load() {
 		return nil
 	}
 	qdisc := &netlink.Tbf{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.ownIndex, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT}}
@@ -33,6 +33,9 @@ func (link *Link) SetOutboundRate(rate uint64) error {
 	if err := applyQdisc(qdisc); err != nil {
 		return fmt.Errorf("set a tbf qdisc to the outbound limit of %d bytes/s: %w", rate, err)
 	}
-	link.outboundRate = rate
+	link.outboundRate.Store(rate)
 	return nil
 }
+
+// HasOutboundRate reports whether SetOutboundRate has set a limit.
+func (link *Link) HasOutboundRate() bool { return link.outboundRate.Load() != 0 }

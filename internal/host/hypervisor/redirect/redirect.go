@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -82,7 +83,7 @@ func FindDevice(name string) (int, error) {
 	return device.Attrs().Index, nil
 }
 
-// Link is the agent's TAP device, connected to a hypervisor's. Only WaitForDeletion and Close may run concurrently with other methods.
+// Link is the agent's TAP device, connected to a hypervisor's. Only WaitForDeletion, HasOutboundRate and Close may run concurrently with other methods.
 type Link struct {
 	// File is the agent's device. The guest's frames wait in its queue until they are read.
 	File *os.File
@@ -93,7 +94,7 @@ type Link struct {
 	ingressRanges Ranges
 	qdisc         Qdisc
 	interfaces    []Interface
-	outboundRate  uint64
+	outboundRate  atomic.Uint64
 }
 
 // Open redirects the guest's frames for ingressRanges from interfaces.
