@@ -415,7 +415,8 @@ func TestFastPathYieldsToTheAgent(t *testing.T) {
 		},
 		"a rate limit": func(path *bypassPath) {
 			requireSuccess(path.t, path.plane.ApplyRateLimit(path.gateway, &ovgatev1.RateLimit{VmId: testVM.ID[:], DatagramsPerSecond: 1000}))
-			path.expectExchange(byAgent)
+			path.expectToGuest(byAgent, 10)
+			path.expectFromGuest(byAgent, 10)
 		},
 		"a gateway's SACK": func(path *bypassPath) {
 			path.expectPacketToGuest(byAgent, newDataSegment(path.describeGatewaySegment(), sackOption, 1, nil))
@@ -423,7 +424,6 @@ func TestFastPathYieldsToTheAgent(t *testing.T) {
 		},
 		"a guest's retransmission timeout": func(path *bypassPath) {
 			// The agent knows the time of the first transmission only from the kernel.
-			time.Sleep(minGuestTimeout)
 			lost := newDataSegment(path.describeGuestSegment(), nil, 10, nil)
 			path.expectPacketFromGuest(byKernel, lost)
 			time.Sleep(minGuestTimeout)
