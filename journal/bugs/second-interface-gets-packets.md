@@ -12,8 +12,10 @@
 
 Under QEMU, a guest dropped all input for 4 s, three times, and always that of its second interface. Its echo came 0.1 to 0.2 s late with and without this fix, probably because the order of its replies varies. So only the unit test shows the gain.
 
-**What remains.** Another interface that answers first is used until the preferred one does.
+**Third fix.** The second fix withheld the copies for five requests after an attachment. But for a libvirt domain's first start, the stated address is just its first interface's. Since an ARP reply suppresses the next request, the six SYNs of a session cause only three requests, so a guest that filters its first interface would have refused its first sessions. Now only an IP packet delays the copies, and only while its interface answers. That also covers a changed MAC address whose reply is not the first.
+
+**What remains.** Another interface that answers first is used until the preferred one does. An address that moves away from an interface which still answers and drops packets is found after five requests, which take up to ten retransmissions.
 
 **Failed attempt.** Letting the answering interfaces take turns after those four requests gained nothing. A guest dropped all input for 8 s, and always that of its second interface. Its echo came 0.3 to 1.3 s after that time, against 0.3 to 0.8 s without the turns (four runs each). No reply shows which interface accepts packets, so only a packet that is sent to it can tell.
 
-**Test.** `TestRepliesOfTwoInterfaces` and `TestGuestWithSeveralInterfacesGetsItsPackets` in `internal/host/datapath/tap`. Eight of the latter's twelve cases fail without the second fix.
+**Test.** `TestRepliesOfTwoInterfaces` and `TestGuestWithSeveralInterfacesGetsItsPackets` in `internal/host/datapath/tap`. Eight of the latter's cases failed without the second fix, and five without the third.

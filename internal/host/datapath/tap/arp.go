@@ -16,7 +16,7 @@ const (
 	// idleTimeout is the time without a write after which the next one asks at once. It is below the
 	// time to a verdict, so that the first round of tickles finds the address.
 	idleTimeout = 2 * time.Second
-	// preferredRequestCount is the number of ARP requests after a guest's IP packet for which no other interface gets a packet.
+	// preferredRequestCount is the number of ARP requests after a guest's IP packet for which that interface's reply prevents copies.
 	preferredRequestCount = 4
 	// maxCandidateCount bounds the other interfaces that wait for a packet. Further ones wait for the next request.
 	maxCandidateCount = 16
@@ -48,19 +48,20 @@ type neighbor struct {
 	candidates chan [6]byte
 
 	// The other fields belong to the reader. preferredMAC is the source of the last IP packet.
-	// There are no candidates while requestCount is below preferenceEnd.
+	// Its reply prevents further candidates while requestCount is below preferenceEnd.
 	preferredMAC  [6]byte
 	preferenceEnd uint64
 	// nextRequestCount is the requestCount from which on a reply is the first to its request.
 	nextRequestCount uint64
 }
 
-// initialize sets the first address. isKnown means that the guest has used it, or that the hypervisor has stated it.
-func (guest *neighbor) initialize(mac [6]byte, isKnown bool) {
+// initialize sets the first address. isStated means that it comes from the hypervisor. For a libvirt
+// domain that can be just the first interface's, so it is preferred but delays no copy.
+func (guest *neighbor) initialize(mac [6]byte, isStated bool) {
 	guest.candidates = make(chan [6]byte, maxCandidateCount)
 	guest.setMAC(mac)
-	if isKnown {
-		guest.preferredMAC, guest.preferenceEnd = mac, 1+preferredRequestCount
+	if isStated {
+		guest.preferredMAC = mac
 	}
 }
 
@@ -107,7 +108,7 @@ func (guest *neighbor) handleReplySource(mac [6]byte) {
 		selected, other = other, selected
 	}
 	guest.confirmMAC(selected)
-	if other != selected && count >= guest.preferenceEnd {
+	if other != selected && (count >= guest.preferenceEnd || selected != guest.preferredMAC) {
 		select {
 		case guest.candidates <- other:
 		default:

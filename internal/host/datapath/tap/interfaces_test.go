@@ -19,14 +19,14 @@ type interfaceGuest struct {
 	accepting  [6]byte
 }
 
-func newInterfaceGuest(t *testing.T, interfaces [][6]byte, initialMAC [6]byte, isKnown bool) *interfaceGuest {
+func newInterfaceGuest(t *testing.T, interfaces [][6]byte, initialMAC [6]byte, isStated bool) *interfaceGuest {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { unix.Close(descriptors[0]); unix.Close(descriptors[1]) })
 	guest := &interfaceGuest{t: t, device: &Device{}, descriptors: descriptors, interfaces: interfaces}
-	guest.device.neighbor.initialize(initialMAC, isKnown)
+	guest.device.neighbor.initialize(initialMAC, isStated)
 	return guest
 }
 
@@ -83,11 +83,19 @@ func TestGuestWithSeveralInterfacesGetsItsPackets(t *testing.T) {
 		t.Run(fmt.Sprint("slow arrival, reply ", index), func(t *testing.T) {
 			guest := newInterfaceGuest(t, interfaces, accepting, true)
 			for range preferredRequestCount {
-				if destinations := guest.writePacket(); !slices.Equal(destinations, [][6]byte{accepting}) {
-					t.Fatalf("a packet went to %x, expected only %x", destinations, accepting)
+				if destinations := guest.writePacket(); destinations[0] != accepting {
+					t.Fatalf("a packet went to %x, expected %x before any copy", destinations, accepting)
 				}
 			}
 			guest.expectDelivery(accepting, 1)
+		})
+		t.Run(fmt.Sprint("wrong stated address, reply ", index), func(t *testing.T) {
+			newInterfaceGuest(t, interfaces, interfaces[(index+1)%len(interfaces)], true).expectDelivery(accepting, 2)
+		})
+		t.Run(fmt.Sprint("changed MAC address, reply ", index), func(t *testing.T) {
+			guest := newInterfaceGuest(t, interfaces, [6]byte{}, false)
+			guest.sendPacket([6]byte{2, 0, 0, 0, 0, 7})
+			guest.expectDelivery(accepting, 2)
 		})
 		t.Run(fmt.Sprint("silence, reply ", index), func(t *testing.T) {
 			guest := newInterfaceGuest(t, interfaces, [6]byte{}, false)
