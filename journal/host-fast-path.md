@@ -75,4 +75,9 @@ and a host's firewall would not stop them. Detecting both at every moment would 
 
 A packet that a program has accepted can still be in the processor's backlog when a withdrawal returns. It is in-order data or an ACK, never a RST, so it is like one that the network has delayed.
 
+In 150 disconnections under a flood of in-order segments, no packet arrived after the first read that followed the return.
+
+The second program ignores the slot's state, so that a withdrawal loses no diverted packet. A guest that shares a namespace with its veth device can therefore write to that device on a withdrawn connection, until the slot is reused or the port is closed,
+which follows a pause or a deletion by up to 250 ms. A test did so after a disconnection, with an arbitrary sequence number. The packet names only that VM's connection. A QEMU guest cannot reach the device.
+
 Not built: `bpf_redirect_peer` and a direct redirect within one namespace, which would each save a pass through the backlog; and a hook in the IP stack for the guest's packets, which might keep IPsec and allow the default.
