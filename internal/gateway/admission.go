@@ -75,7 +75,7 @@ func newFailure(code ovgatev1.ErrorCode, err error) *ovgatev1.Failure {
 // the gate counts one, so it also finds a session that was on its way to an event loop.
 func (inc *incarnation) runPolicyEnforcement(ctx context.Context) {
 	for wait.Sleep(ctx, enforcementInterval) {
-		for _, cause := range inc.gate.listViolations(max(0, inc.reporter.GetFleetFeedTime().Sub(inc.startTime))) {
+		for _, cause := range inc.gate.listViolations(max(0, inc.reporter.GetFleetFeedTime().Sub(inc.startTime)), inc.getTime()) {
 			for _, eventLoop := range inc.loops {
 				eventLoop.ResetSessions(func(request *loop.Request) bool { return errors.Is(inc.gate.authorize(request), cause) }, cause.Error(), false)
 			}

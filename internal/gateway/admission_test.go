@@ -45,7 +45,7 @@ func TestPolicyAppliesToEachOrigin(t *testing.T) {
 				sessionCount++
 			}
 		}
-		if violations := inc.gate.listViolations(0); !slices.Equal(violations, test.violations) || (inc.Authorize(request) == nil) != (violations == nil) {
+		if violations := inc.gate.listViolations(0, 0); !slices.Equal(violations, test.violations) || (inc.Authorize(request) == nil) != (violations == nil) {
 			t.Errorf("%s: the open sessions violate %v and a reattachment gets %v, expected %v", name, violations, inc.Authorize(request), test.violations)
 		}
 		if count := inc.gate.getStatus().sessionCount; count != sessionCount {

@@ -22,7 +22,7 @@ const (
 	// tenantShareFactor is the number of sessions that a tenant may hold for each that then remains free.
 	// So one tenant gets 31/32 of the capacity, the next 31/32 of the rest, and many small ones all of it.
 	tenantShareFactor = 31
-	// revocationRetention outlasts every ticket without conditions that a broker has issued before a token's deletion.
+	// revocationRetention outlasts every ticket without conditions that a broker has issued before a token's deletion, and a failover.
 	revocationRetention = time.Minute
 )
 
@@ -73,15 +73,21 @@ type gate struct {
 	usedConditional *replayFilter
 	// tenantCounts and tokenCounts divide status.sessionCount by name. They hold no zero.
 	tenantCounts, tokenCounts map[string]int
-	// revokedTokens holds the time of each token's latest revocation, until it has neither a session nor a valid ticket.
-	revokedTokens map[string]time.Duration
+	// revokedTokens holds each token's latest revocation, until it has neither a session nor a valid ticket.
+	revokedTokens map[string]tokenRevocation
+}
+
+type tokenRevocation struct {
+	// uptime is that of the revocation's arrival. Once isDelivered is set, it is one at which every live gateway had it.
+	uptime      time.Duration
+	isDelivered bool
 }
 
 func newGate(capacity int) *gate {
 	return &gate{
 		capacity: capacity, tenants: tenancy.NewTable(), usedTickets: map[uint64]time.Duration{}, usedConditional: newReplayFilter(maxReplayFilterSize),
 		overlays: map[model.VNI]*ovgatev1.OverlayRecord{}, hintTenants: map[string]string{},
-		tenantCounts: map[string]int{}, tokenCounts: map[string]int{}, revokedTokens: map[string]time.Duration{},
+		tenantCounts: map[string]int{}, tokenCounts: map[string]int{}, revokedTokens: map[string]tokenRevocation{},
 	}
 }
 
@@ -339,19 +345,23 @@ func (g *gate) listFullTenants() (names []string) {
 func (g *gate) revokeToken(name string, uptime time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.revokedTokens[name] = uptime
+	g.revokedTokens[name] = tokenRevocation{uptime: uptime}
 }
 
 // listViolations returns the errors of authorize for the counted sessions, also for ones that no event loop has yet.
-// It forgets the revoked tokens without sessions once they precede deliveredUntil by revocationRetention. Every
-// gateway has the revocations from before that uptime, so none can still transfer a session of theirs to this one.
-func (g *gate) listViolations(deliveredUntil time.Duration) (causes []error) {
+// Every live gateway has the revocations from before deliveredUntil. A token without sessions is forgotten revocationRetention
+// after its revocation's delivery, because that may be the verdict on a gateway that lacked it, whose sessions then fail over.
+func (g *gate) listViolations(deliveredUntil, uptime time.Duration) (causes []error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for name, revokedAt := range g.revokedTokens {
+	for name, revocation := range g.revokedTokens {
+		if !revocation.isDelivered && revocation.uptime <= deliveredUntil {
+			revocation = tokenRevocation{uptime: uptime, isDelivered: true}
+			g.revokedTokens[name] = revocation
+		}
 		if g.tokenCounts[name] > 0 {
 			causes = []error{errTokenRevoked}
-		} else if revokedAt <= deliveredUntil-revocationRetention {
+		} else if revocation.uptime <= deliveredUntil-revocationRetention {
 			delete(g.revokedTokens, name)
 		}
 	}

@@ -93,7 +93,7 @@ func TestRevocationLastsWhileItsTokenHasASessionOrATicket(t *testing.T) {
 	expectRevoked := func(uptime time.Duration, expected ...string) {
 		t.Helper()
 		var names []string
-		for _, cause := range g.listViolations(uptime) {
+		for _, cause := range g.listViolations(uptime, uptime) {
 			for _, name := range slices.Sorted(maps.Keys(g.tokenCounts)) {
 				if errors.Is(g.authorize(&loop.Request{Tenant: "a", Token: name}), cause) {
 					names = append(names, name)
@@ -109,6 +109,7 @@ func TestRevocationLastsWhileItsTokenHasASessionOrATicket(t *testing.T) {
 	}
 	g.revokeToken("used", 0)
 	g.revokeToken("unused", 0)
+	expectRevoked(0, "used")
 	expectRevoked(revocationRetention-1, "used")
 	if err := admit("unused"); !errors.Is(err, errTokenRevoked) {
 		t.Errorf("an earlier ticket of a revoked token: %v, expected %v", err, errTokenRevoked)
@@ -118,5 +119,26 @@ func TestRevocationLastsWhileItsTokenHasASessionOrATicket(t *testing.T) {
 	g.releaseSession("a", "used")
 	if expectRevoked(time.Hour); len(g.revokedTokens) != 0 {
 		t.Errorf("the revocations %v are kept", g.revokedTokens)
+	}
+}
+
+// The verdict on a gateway that was cut off from the control plane completes the delivery, and starts its sessions' failover.
+func TestRevocationOutlastsTheFailoverFromAGatewayThatLackedIt(t *testing.T) {
+	const verdictAt = time.Hour
+	g := newReadyGate(10)
+	g.revokeToken("deleted", time.Second)
+	for _, step := range []struct {
+		deliveredUntil, uptime time.Duration
+		expected               error
+	}{
+		{0, verdictAt - 1, errTokenRevoked},
+		{verdictAt, verdictAt, errTokenRevoked},
+		{verdictAt + revocationRetention - 1, verdictAt + revocationRetention - 1, errTokenRevoked},
+		{verdictAt + revocationRetention, verdictAt + revocationRetention, nil},
+	} {
+		g.listViolations(step.deliveredUntil, step.uptime)
+		if err := g.authorize(&loop.Request{Tenant: "a", Token: "deleted"}); !errors.Is(err, step.expected) {
+			t.Errorf("at %s, authorize returned %v, expected %v", step.uptime, err, step.expected)
+		}
 	}
 }

@@ -14,7 +14,8 @@ import (
 
 const (
 	tokenRevocationKey = "token-revocations/"
-	// minRevocationRetention outlasts the token's last tickets, which a gateway that starts meanwhile must refuse too.
+	// minRevocationRetention follows the delivery. It outlasts the token's last tickets, and the failover of its
+	// sessions from a gateway that has died without the revocation. A gateway that starts meanwhile must refuse both.
 	minRevocationRetention = time.Minute
 	// maxRevocationCount exceeds what a tenant's request rate allows within minRevocationRetention.
 	maxRevocationCount = 20000
@@ -31,18 +32,23 @@ func (state *State) checkRevocationCount(tenant string) error {
 
 // RevocationJanitor removes the token revocations that every gateway has. It counts time as a Janitor does.
 type RevocationJanitor struct {
-	storedSince map[*ovgatev1.TokenRevocation]time.Time
+	storedSince, deliveredSince map[*ovgatev1.TokenRevocation]time.Time
 }
 
 // FindExpired returns the removals that are due at now. Every live gateway has received the changes before deliveredUntil.
 func (janitor *RevocationJanitor) FindExpired(state *State, deliveredUntil, now time.Time) (mutations []Mutation) {
 	storedSince := make(map[*ovgatev1.TokenRevocation]time.Time, len(state.tokenRevocations))
+	deliveredSince := map[*ovgatev1.TokenRevocation]time.Time{}
 	for name, revocation := range state.tokenRevocations {
 		storedSince[revocation] = getFirstObservation(janitor.storedSince, revocation, now)
-		if deliveredUntil.Sub(storedSince[revocation]) >= minRevocationRetention {
+		if _, isDelivered := janitor.deliveredSince[revocation]; !isDelivered && deliveredUntil.Before(storedSince[revocation]) {
+			continue
+		}
+		deliveredSince[revocation] = getFirstObservation(janitor.deliveredSince, revocation, now)
+		if deliveredUntil.Sub(deliveredSince[revocation]) >= minRevocationRetention {
 			mutations = append(mutations, newDeletion(state, tokenRevocationKey+name))
 		}
 	}
-	janitor.storedSince = storedSince
+	janitor.storedSince, janitor.deliveredSince = storedSince, deliveredSince
 	return mutations
 }

@@ -62,12 +62,17 @@ func TestRevocationStaysUntilEveryGatewayHasIt(t *testing.T) {
 		}
 	}
 	later := start.Add(1000 * time.Hour)
-	removeExpired(start, start)
+	removeExpired(start.Add(-time.Second), start)
 	for _, deliveredUntil := range []time.Time{{}, start.Add(-time.Second), start.Add(minRevocationRetention - 1)} {
 		removeExpired(deliveredUntil, later)
 		expectRevocations(t, transaction.State, name)
 	}
-	removeExpired(later, later)
+	// The verdict on the gateway that lacked the revocation has completed the delivery, and its sessions may fail over.
+	for _, now := range []time.Time{later, later.Add(minRevocationRetention - 1)} {
+		removeExpired(now, now)
+		expectRevocations(t, transaction.State, name)
+	}
+	removeExpired(later.Add(minRevocationRetention), later.Add(minRevocationRetention))
 	if expectRevocations(t, transaction.State); len(transaction.revocationCounts) != 0 {
 		t.Errorf("the counts %v outlive their revocations", transaction.revocationCounts)
 	}
