@@ -140,7 +140,9 @@ func TestSSHOptionsMoveBehindTheVM(t *testing.T) {
 		"ssh -vi key --tenant=acme -o json -A web -N":     "ssh --tenant=acme -o json web -vi key -A -N",
 		"ssh -lalice -l ssh -- web -- ls":                 "ssh -- web -lalice -l ssh -- ls",
 		"ssh --tenant acme web -L 1:a:1 --tenant b":       "ssh --tenant acme web -L 1:a:1 --tenant b",
-		"ssh -h": "ssh -h", "ssh -p": "ssh", "help ssh": "help ssh", "vm list --name ssh -o json": "vm list --name ssh -o json",
+		"--failover ssh web -p 2222 uptime":               "ssh --failover web -p 2222 uptime",
+		"ssh --failover -l root web":                      "ssh --failover web -l root",
+		"ssh -h":                                          "ssh -h", "ssh -p": "ssh", "help ssh": "help ssh", "vm list --name ssh -o json": "vm list --name ssh -o json",
 	} {
 		if moved := strings.Join(moveSSHOptions((&application{}).newRootCommand(), strings.Fields(line)), " "); moved != expected {
 			t.Errorf("%q became %q, expected %q", line, moved, expected)

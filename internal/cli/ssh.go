@@ -61,7 +61,7 @@ func moveSSHOptions(root *cobra.Command, arguments []string) []string {
 		word, count := words[0], 1
 		name, isLong := strings.CutPrefix(word, "--")
 		flag := root.PersistentFlags().Lookup(name)
-		if isLong && flag != nil || !isLong && strings.IndexAny(word, sshOptionsWithValue) == len(word)-1 {
+		if isLong && flag != nil && flag.NoOptDefVal == "" || !isLong && strings.IndexAny(word, sshOptionsWithValue) == len(word)-1 {
 			count = min(2, len(words))
 		}
 		// ssh has no -h, and its -o needs a keyword with a value.
