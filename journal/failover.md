@@ -82,6 +82,16 @@ A failover needs a feed that a quorum has confirmed within 3 s, like a fallback 
 
 The review also asked for a list of deleted session IDs. The holder's RST removes the agent's record instead, which needs no list and no lifetime for the ticket. It misses a deletion during a pause if the holder dies before the resume.
 
+Gateways and the store first forgot a revocation once it was a minute old and every live gateway had it. Three runs with unmodified clients then continued a deleted token's session:
+
+| Run | Why | Rule |
+| --- | --- | --- |
+| The holder is cut off from the control plane for 66 s after the deletion, and is then killed. | Its verdict completed the delivery, so the successor forgot the revocation at once. | The minute starts at the delivery. |
+| The same, and the successor starts after the verdict. | So did the store. | The same |
+| The holder is killed, the token deleted, and the VM paused for 72 s while the client is stopped. | The agent counts its 30 s only while the VM runs. | The successor refuses from 45 s after the verdict on. |
+
+The agent could count from the verdict instead, but a host that is cut off learns of it late. A ticket with a lifetime would need a frame to every idle client twice a minute. A gateway that has started after the verdict has only the issuer's wall clock for its age, so that refusal is not final.
+
 ## Not done
 
 - The holder could give a new agent the bytes that it has, after a restart or a QEMU migration. Until then, a client that does not read is unprotected after either.

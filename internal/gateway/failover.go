@@ -35,6 +35,9 @@ const (
 	recoveryTimeout = 8 * time.Second
 	// commitTimeout limits step 4, which outlasts the client's connection and a pause of the VM.
 	commitTimeout = model.FailoverTimeout
+	// maxVerdictAge bounds the time from the holder's verdict to step 3. An agent keeps its record for longer if the VM
+	// is paused or the host is cut off, but the gate knows a revocation that the holder lacked only for revocationRetention.
+	maxVerdictAge = revocationRetention - 15*time.Second
 )
 
 var (
@@ -225,6 +228,10 @@ func (inc *incarnation) recoverSession(conn *clientleg.Conn, client netip.AddrPo
 	upload, err := requestResend(conn, writer, start, end)
 	if err != nil {
 		return fmt.Errorf("read the client's bytes from offset %d to %d: %w", start, end, err)
+	}
+	if age := inc.mesh.GetVerdictAge(plan.Record.Holder); age > maxVerdictAge {
+		// This is not final, because a gateway that has just started depends on the wall clock.
+		return fmt.Errorf("the session's gateway was declared dead %v ago, expected at most %v", age.Round(time.Second), maxVerdictAge)
 	}
 	snapshot := plan.BuildSnapshot(upload, inc.loops[0].GetGuestWindow(), time.Now())
 	snapshot.ClientEndpoint = client.String()

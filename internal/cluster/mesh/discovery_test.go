@@ -3,6 +3,8 @@ package mesh
 import (
 	"testing"
 	"time"
+
+	"github.com/ovgate/ovgate/internal/model"
 )
 
 func TestExpiredVerdictIsNotRecentAtARestartedNode(t *testing.T) {
@@ -25,6 +27,16 @@ func TestExpiredVerdictIsNotRecentAtARestartedNode(t *testing.T) {
 		}
 		if count := len(host.ListRecentVerdicts(test.quarantine)); count != test.expectedCount {
 			t.Errorf("a verdict of age %v with a quarantine of %v: %d are recent, expected %d", test.verdictAge, test.quarantine, count, test.expectedCount)
+		}
+	}
+}
+
+func TestVerdictAgeUsesTheIssuersClockOnlyBeforeTheStart(t *testing.T) {
+	for _, test := range []struct{ issuerAge, uptime, expected time.Duration }{{0, 0, 0}, {time.Hour, 0, time.Hour}, {time.Hour, 2 * time.Hour, 0}} {
+		mesh := &Mesh{startTime: time.Now().Add(-test.uptime)}
+		mesh.verdicts = map[model.IncarnationID]*storedVerdict{1: {issuedUnix: time.Now().Add(-test.issuerAge).Unix(), learnedAt: mesh.getTime()}}
+		if age := mesh.GetVerdictAge(1); age.Truncate(time.Minute) != test.expected {
+			t.Errorf("%+v: the age is %s", test, age)
 		}
 	}
 }

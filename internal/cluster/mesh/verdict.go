@@ -41,6 +41,21 @@ func (mesh *Mesh) GetVerdict(incarnation model.IncarnationID) *ovgatev1.Signed {
 	return nil
 }
 
+// GetVerdictAge returns the time since the verdict on incarnation, or 0 without one. It uses
+// the issuer's wall clock only for a verdict that seems to precede the start of this node.
+func (mesh *Mesh) GetVerdictAge(incarnation model.IncarnationID) time.Duration {
+	mesh.mutex.RLock()
+	defer mesh.mutex.RUnlock()
+	stored := mesh.verdicts[incarnation]
+	if stored == nil {
+		return 0
+	}
+	if age := time.Since(time.Unix(stored.issuedUnix, 0)); stored.issuedUnix != 0 && age > mesh.getTime() {
+		return age
+	}
+	return mesh.getTime() - stored.learnedAt
+}
+
 // AddVerdict verifies and applies a verdict from the feed, a handoff or a peer.
 func (mesh *Mesh) AddVerdict(signed *ovgatev1.Signed) error {
 	unverified := &ovgatev1.Verdict{}
