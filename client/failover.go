@@ -116,7 +116,7 @@ func (watch *watch) continueFailover(c *connection, silence *silence, now time.D
 	if attempt == nil {
 		attempt = &failoverAttempt{startedAt: now, successorIndex: int(rand.Int32()) / 2}
 		conn.failover.attempt, conn.reattachment.retryAt = attempt, 0
-		time.AfterFunc(silence.addedAt+warningDelay-now, func() { conn.warnIfFailoverWaits(attempt) })
+		time.AfterFunc(silence.getOutageStart()+warningDelay-now, func() { conn.warnIfFailoverWaits(attempt) })
 	}
 	if attempt.hasFailed = now-attempt.startedAt >= model.FailoverTimeout; attempt.hasFailed {
 		// A gateway may have recovered the session without an answer, so no earlier search counts.
@@ -136,6 +136,14 @@ func (watch *watch) continueFailover(c *connection, silence *silence, now time.D
 		c.startReattachment(successor)
 	}
 	return true
+}
+
+// getOutageStart returns the time at which the connection has ended, or else that of its last input.
+func (silence *silence) getOutageStart() time.Duration {
+	if silence.cause == causeTimeout {
+		return silence.start
+	}
+	return silence.addedAt
 }
 
 func (conn *Conn) warnIfFailoverWaits(attempt *failoverAttempt) {

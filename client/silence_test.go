@@ -99,3 +99,14 @@ func TestBusySessionThatCanReattachWaitsLikeAnIdleOne(t *testing.T) {
 		}
 	}
 }
+
+// The monitor takes a silent connection only after silenceThreshold, which counts toward warningDelay.
+func TestOutageOfASilentConnectionStartsAtItsLastInput(t *testing.T) {
+	const heardAt = time.Minute
+	for cause, expected := range map[silenceCause]time.Duration{causeTimeout: heardAt, causeReset: heardAt + silenceThreshold} {
+		watched := &silence{cause: cause, start: heardAt, addedAt: heardAt + silenceThreshold}
+		if actual := watched.getOutageStart(); actual != expected {
+			t.Errorf("with cause %d, the outage starts at %s, expected %s", cause, actual, expected)
+		}
+	}
+}

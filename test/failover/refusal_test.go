@@ -153,9 +153,15 @@ func TestConnectWarnsWhileItWaits(t *testing.T) {
 			t.Fatalf("stderr is %q, expected a warning: %v", line, err)
 		}
 	}
+	// The client asks no witness after the verdict. This outlasts the 5 s after which it would report their silence.
+	time.Sleep(5 * time.Second)
 	cluster.RunSim("node", "start", "gateway-0")
 	for _, p := range waiting {
 		requireEcho(p, "after\n")
-		requireSuccess(t, errors.Join(p.input.Close(), p.wait()))
+		requireSuccess(t, p.input.Close())
+		if messages, _ := io.ReadAll(p.errors); strings.Contains(string(messages), "waiting for the network") {
+			t.Errorf("stderr is %q, expected no warning about the network", messages)
+		}
+		requireSuccess(t, p.wait())
 	}
 }
