@@ -198,8 +198,9 @@ func TestSessionsOutlastAGatewayThatEndsItself(t *testing.T) {
 	fleet := startFleet(t, 2)
 	sessions := fleet.OpenEachState("gateway-0")
 	plain := []*duplex.Session{fleet.Guest.OpenThrough(fleet.NewClient(client.Options{}), "gateway-0")}
+	start := time.Now()
 	fleet.RunSim("fault", "partition", "gateway-0,clients", "gateways,hosts,controls")
-	duplex.RequireClientResets(t, plain, client.CodeGatewayLost, time.Now(), 2*duplex.Timeout)
+	duplex.RequireClientResets(t, plain, client.CodeGatewayLost, start, 2*duplex.Timeout)
 	fleet.RunSim("fault", "heal")
 	requireSuccess(t, sessions[0].Exchange(2*duplex.Timeout))
 	duplex.RequireExchange(t, sessions...)

@@ -32,10 +32,11 @@ func TestDeletedTokenPreventsFailover(t *testing.T) {
 	revoked := fleet.openSession("gateway-0")
 	// No gateway takes a session before the deletion.
 	fleet.RunOvgate("gateway", "drain", "gateway-1")
+	start := time.Now()
 	fleet.RunSim("node", "freeze", "gateway-0")
 	fleet.RunOvgate("token", "delete", created.Token.Name)
 	fleet.RunOvgate("gateway", "undrain", "gateway-1")
-	duplex.RequireClientResets(t, revoked, client.CodeGatewayLost, time.Now(), 2*duplex.Timeout)
+	duplex.RequireClientResets(t, revoked, client.CodeGatewayLost, start, 2*duplex.Timeout)
 	requireMessage(t, revoked, "the session's token was deleted")
 	fleet.requireFailover(kept, "gateway-0")
 }
@@ -76,10 +77,11 @@ func TestLostRecordEndsTheSessionWithoutEOF(t *testing.T) {
 	// Without such a claim, the state file's fence grants nothing.
 	fleet.RunSim("node", "start", "gateway-0")
 	fleet.RunOvgate("gateway", "drain", "gateway-0")
+	start = time.Now()
 	fleet.RunSim("node", "kill", "gateway-1")
 	restartAgent()
 	fleet.RunOvgate("gateway", "undrain", "gateway-0")
-	duplex.RequireClientResets(t, idle, client.CodeGatewayLost, time.Now(), 2*duplex.Timeout)
+	duplex.RequireClientResets(t, idle, client.CodeGatewayLost, start, 2*duplex.Timeout)
 	requireMessage(t, idle, "no record")
 }
 
