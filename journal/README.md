@@ -5,6 +5,7 @@ Each entry has one design decision, with the options that were tried and their f
 | Entry | Subject |
 | --- | --- |
 | [address-retention.md](address-retention.md) | Retaining the address of a transferred session |
+| [admission-pipeline.md](admission-pipeline.md) | One admission pipeline, and rules in tokens |
 | [admission.md](admission.md) | Admission control before the TLS handshake |
 | [announcement-audience.md](announcement-audience.md) | Who gets an announcement, and how often |
 | [audit-spool.md](audit-spool.md) | One spool for audit records |
@@ -25,11 +26,13 @@ Each entry has one design decision, with the options that were tried and their f
 | [control-writes.md](control-writes.md) | How control nodes write to the store |
 | [coverage.md](coverage.md) | When a gateway covers a host |
 | [data-path.md](data-path.md) | Data path |
+| [degraded-gateways.md](degraded-gateways.md) | Degraded gateways |
 | [deterministic-simulation.md](deterministic-simulation.md) | One deterministic simulation for locations, handoffs, verdicts and leases |
 | [device-setup.md](device-setup.md) | A resume takes no RTNL lock |
 | [diagnostics.md](diagnostics.md) | Showing a user which leg is slow |
 | [directory-feed.md](directory-feed.md) | The directory feed |
 | [event-loop-wait.md](event-loop-wait.md) | How an event loop waits |
+| [failover.md](failover.md) | Continuing a session after its gateway's crash |
 | [failure-tests.md](failure-tests.md) | Testing the outcome table, and what it found |
 | [failures-workload.md](failures-workload.md) | `failures.yaml` on one machine |
 | [fallback-tickets.md](fallback-tickets.md) | Fallback tickets and the first reply |
@@ -37,7 +40,9 @@ Each entry has one design decision, with the options that were tried and their f
 | [fleet-cost.md](fleet-cost.md) | A gateway's costs that follow the fleet's size |
 | [fleet-on-one-machine.md](fleet-on-one-machine.md) | `gentrix.yaml` on one machine |
 | [fleet-scale.md](fleet-scale.md) | The whole fleet on separate machines |
+| [garbage-collection.md](garbage-collection.md) | Garbage collection and the latency's tail |
 | [gateway-upgrade.md](gateway-upgrade.md) | Upgrading a gateway in place, and testing the deployment guide |
+| [gateway-wave.md](gateway-wave.md) | An overload of the hosts that feeds itself |
 | [guest-rate-limits.md](guest-rate-limits.md) | A gateway gives the agents a rate for its heaviest VMs |
 | [guest-resets.md](guest-resets.md) | Resetting a dead gateway's connections in the guest |
 | [guest-timers-after-loss.md](guest-timers-after-loss.md) | The guest's timers after a lost packet |
@@ -99,6 +104,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [revocation.md](revocation.md) | Revocations and the login proof |
 | [saturated-link.md](saturated-link.md) | Goodput on a saturated gateway link |
 | [separate-users.md](separate-users.md) | Separate users, without pacing |
+| [server-names.md](server-names.md) | Port 443 for every service |
 | [session-end.md](session-end.md) | A session's end as a state machine |
 | [session-fencing.md](session-fencing.md) | Fencing a session's earlier holders |
 | [session-limit.md](session-limit.md) | More than 60,000 sessions in a process |
@@ -121,13 +127,16 @@ Each entry has one design decision, with the options that were tried and their f
 | [syn-cookies.md](syn-cookies.md) | No payload has the numbers of a SYN cookie |
 | [syn-gate.md](syn-gate.md) | Holding a SYN until a backup has its tuple |
 | [tap-devices.md](tap-devices.md) | A TAP device belongs to one VM, and is safe without the agent |
+| [tenant-limits.md](tenant-limits.md) | A tenant's limits across the fleet |
 | [tenant-session-share.md](tenant-session-share.md) | A tenant's share of the sessions |
 | [test-change-review.md](test-change-review.md) | Review of changed tests |
 | [timers-at-the-end-of-a-stream.md](timers-at-the-end-of-a-stream.md) | Timers at the end of a stream |
+| [tls-records.md](tls-records.md) | TLS records in the event loop |
 | [token-revocation.md](token-revocation.md) | Ending a deleted token's sessions |
 | [transfers.md](transfers.md) | Moving a session between gateways |
 | [unreachable-vms.md](unreachable-vms.md) | Clients of an unreachable VM |
 | [upgrade-in-place.md](upgrade-in-place.md) | Replacing a gateway process without losing its published sessions |
+| [usage.md](usage.md) | Usage |
 | [verdict-load.md](verdict-load.md) | A verdict among slow hosts |
 | [verdict-queries.md](verdict-queries.md) | The cost of learning a verdict |
 | [verdict-quorums.md](verdict-quorums.md) | Who may declare a gateway dead |

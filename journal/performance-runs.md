@@ -140,3 +140,19 @@ Each commit runs with its own simulator, so part of the gain is the simulator's.
 The p50 and p99 leave out the two VMs with 750 and 1,500 sessions. The plot includes them, and they make most of its tail. It is from the better of two runs of an earlier commit on another machine, which met every limit with a wait of 106 s and a stall p99 of 2.9 and 5.5 ms. `bench/stall.gnuplot` draws it from `--samples`.
 
 ![Stall distribution](stall.png)
+
+## The TLS records, beside 19bcf43
+
+On four shared cores the mix had cost 77 to 107 µs a message against 67 to 73 for 19bcf43, in all three pairs, which looked like a regression. On an idle machine with 32 cores it is none: 37.7, 36.9 and 36.5 µs at 3b941ff9 against 39.8, 38.4 and 34.7. `docs/performance.md` has all rows. They replace these of d84ed36, which had OpenSSL 3.0, no interrupt moderation and windows of 5 s:
+
+| | fc94469 | d84ed36 | HAProxy | Goal |
+| --- | --- | --- | --- | --- |
+| `session_mix`: gateway µs per message | 44.5 (44.0 to 44.8) | 47.0 (42.3 to 50.9) | 44.4 (43.6 to 51.0) | |
+| Times HAProxy | 1.15 (0.91 to 1.18) | 1.00 (0.95 to 1.03) | | 2, **missed** |
+| `session_mix_total`: with hosts and clients | 296 (275 to 308) | 277 (238 to 333) | 228 (218 to 276) | |
+| Times HAProxy | 0.90 (0.69 to 0.93) | 0.83 (0.82 to 0.92) | | 1.2, **missed** |
+| Latency p99 in that mix, ms | 4.9 (2.9 to 16.9) | 1.8 (1.6 to 36.2) | 1.7 (1.4 to 34.5) | |
+| `round_trips` per gateway CPU-second | 24,800 (23,300 to 28,200) | 26,400 (23,500 to 31,300) | 16,900 (13,500 to 17,900) | 1.4 times |
+| `bulk_upload`, Gbit/s per core | 5.1 (3.0 to 5.2) | 5.8 (4.5 to 6.7) | 5.5 (4.3 to 5.7) | 1.2 times, **missed** |
+| `bulk_download`, Gbit/s per core | 5.3 (4.6 to 6.0) | 4.4 (4.2 to 5.1) | 4.7 (2.6 to 6.3) | 1.2 times, **missed** |
+| `memory` per session, KiB | 17.5 (17.5 to 17.8) | 16.9 (16.9 to 17.3) | 25.0 (24.9 to 25.0) | Below HAProxy |

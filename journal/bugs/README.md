@@ -101,6 +101,7 @@
 | [host-removal-test-counts-both-directions.md](host-removal-test-counts-both-directions.md) | The test of a host's removal counted the guest's own retransmissions |
 | [hung-neighbors-stall-migration.md](hung-neighbors-stall-migration.md) | Hung domains stalled another domain's arrival |
 | [icmp-errors-reach-the-application.md](icmp-errors-reach-the-application.md) | The repair's ICMP errors fail a socket with IP_RECVERR |
+| [idle-client-counted-as-absent.md](idle-client-counted-as-absent.md) | An idle client counted as absent at its gateway's crash |
 | [idle-domain-listed-as-running.md](idle-domain-listed-as-running.md) | An idle domain was listed as running after a restore |
 | [import-after-deletion.md](import-after-deletion.md) | A domain that was imported again stayed unreachable for 5 minutes |
 | [import-before-renumbering.md](import-before-renumbering.md) | A VM was unreachable if its host's endpoint changed between its import and its start |
