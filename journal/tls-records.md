@@ -24,6 +24,8 @@ The handoff precedes the Open frame. Keeping the `tls.Conn` until a loop has the
 
 **Wrong guess:** small first records looked like a browser's optimization, and the first version sent full ones. A test whose connections break after a few KiB then made no progress, since a client can use only whole records. They grow as in `crypto/tls` again.
 
+**Found in review:** the blocking `Conn` between the handshake and the loop was for one goroutine, unlike the `tls.Conn` that it replaced. A failover sends Deferred frames from a timer while it reads, and a read answers a damaged record with an alert. Both could take the same nonce, or the writer could find no key and panic. A mutex now guards that `Conn`; the loops need none.
+
 ## Results
 
 These runs had 4 CPUs of a 32-CPU guest at load averages of 45 to 120, so the gateway also paid for waking its peers. HAProxy's own figures varied by 30%, and by two times in the mix. Ratios to HAProxy 2.6.12 with OpenSSL 3.6.5, alternating:

@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -208,5 +209,33 @@ func TestDamagedRecordGetsAnAlert(t *testing.T) {
 				t.Fatalf("got %q and the ends %q, and the client error %v; expected \"a\", %q and an alert", f.data, f.ends, err, expected)
 			}
 		})
+	}
+}
+
+// TestAlertOfReadHasItsOwnNonceBesideWrite covers a failover, which sends Deferred frames while it reads.
+func TestAlertOfReadHasItsOwnNonceBesideWrite(t *testing.T) {
+	for range 20 {
+		f := newTLSFixture(t, 1, []byte("a"))
+		f.socket.output[0]++
+		var group sync.WaitGroup
+		group.Go(func() {
+			for data, err := make([]byte, 4*maxRecordSize), error(nil); err == nil; {
+				_, err = f.conn.Write(data)
+			}
+		})
+		isWriting := make(chan struct{})
+		group.Go(func() {
+			<-isWriting
+			_, _ = f.conn.Read(make([]byte, 1)) // The client checks the result.
+		})
+		// This read also sends the end of the damaged record.
+		_, err := io.CopyN(io.Discard, f.client, 16*maxRecordSize)
+		if close(isWriting); err == nil {
+			_, err = io.Copy(io.Discard, f.client)
+		}
+		f.conn.transport.Close()
+		if group.Wait(); !strings.Contains(fmt.Sprint(err), "remote error: tls: bad record MAC") {
+			t.Fatalf("the client's error is %v, expected valid records and then the gateway's alert", err)
+		}
 	}
 }

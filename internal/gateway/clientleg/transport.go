@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -48,13 +49,15 @@ func (transport *Transport) detachDescriptor() (descriptor int, err error) {
 	return descriptor, nil
 }
 
-// Conn is a client's blocking connection between its handshake and its leg. One goroutine at a time may use it.
+// Conn is a client's blocking connection between its handshake and its leg. One Read at a time may run beside any Write.
 type Conn struct {
 	// Conn has the addresses, the deadlines and the handshake's results. It neither reads nor writes.
 	*tls.Conn
 	transport *Transport
-	codec     tlsrecord.Codec
 	unread    unreadInput
+	// mutex guards codec, whose output Read uses too. It is held until the socket has a record, to keep their order.
+	mutex sync.Mutex
+	codec tlsrecord.Codec
 }
 
 // unreadInput has left the socket. The plaintext precedes the ciphertext.
@@ -72,11 +75,7 @@ func TakeOver(conn *tls.Conn, transport *Transport) (next *Conn, err error) {
 func (conn *Conn) Read(buffer []byte) (int, error) {
 	unread := &conn.unread
 	for len(unread.plaintext) == 0 && len(buffer) > 0 {
-		var err error
-		if unread.plaintext, unread.ciphertext, err = conn.codec.Decode(unread.ciphertext, nil); err != nil {
-			if alert := conn.codec.AppendAlert(nil); len(alert) > 0 {
-				_, _ = conn.transport.Conn.Write(alert) // The caller gets the cause.
-			}
+		if err := conn.decodeRecord(); err != nil {
 			return 0, err
 		}
 		if len(unread.plaintext)+len(unread.ciphertext) == 0 {
@@ -93,8 +92,21 @@ func (conn *Conn) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
+// decodeRecord consumes the unread ciphertext up to the end of one record.
+func (conn *Conn) decodeRecord() (err error) {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	conn.unread.plaintext, conn.unread.ciphertext, err = conn.codec.Decode(conn.unread.ciphertext, nil)
+	if alert := conn.codec.AppendAlert(nil); len(alert) > 0 {
+		_, _ = conn.transport.Conn.Write(alert) // The caller gets the cause.
+	}
+	return err
+}
+
 // Write fails permanently once the socket has refused a record, or a part of one.
 func (conn *Conn) Write(data []byte) (int, error) {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
 	// AppendData changes its argument, which io.Writer forbids.
 	records, err := conn.codec.AppendData(nil, bytes.Clone(data))
 	if err != nil {
