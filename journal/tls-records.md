@@ -41,6 +41,17 @@ These runs had 4 CPUs of a 32-CPU guest at load averages of 45 to 120, so the ga
 
 **The mix was worse than 19bcf43's in all three pairs:** 99, 77 and 107 µs a message against 72, 67 and 73. "Now" includes every change since, such as reattachment. So the gateway also alternated with 608cfa8c, which lacks only the records and the collector's rule. It carried 13,900 and 15,500 messages for each second of its process, against 14,900 and 13,600. No difference is resolved, and the cause of the first result is not known. Stalls were not compared.
 
+A later comparison counted events, which noise changes less. It held the same mix with `--hold ovgate`, and ran `perf stat -p` on the gateway for 14 s, in alternating runs. It does not confirm a higher cost in the gateway's process. For each message:
+
+| | 19bcf43 | Now |
+| --- | --- | --- |
+| Process time, µs | 62, 67, 63 | 58, 66, 57 |
+| System calls | 3.10, 2.78, 2.94 | 3.05, 3.01, 2.99 |
+| TCP segments, both directions | 1.97, 1.79, 1.82 | 1.93, 1.92, 1.84 |
+| UDP datagrams, both directions | 1.74, 1.61, 1.64 | 1.69, 1.68, 1.62 |
+
+Three counts rose in every run, each by about 0.02: `recvfrom`, `ioctl` and delayed ACKs. The client's Ack frames would explain the first and the last. Process time omits some softirq time, which the row includes.
+
 With OpenSSL 3.6.5, HAProxy takes 38.3 KiB a session, which would be a ratio above 3. That is a change of method and no gain. With OpenSSL 3.0, the bulk ratios were 1.07 and 1.43 for 19bcf43, and 1.07 and 1.27 now, in one pair. The records alone gave 14.5 KiB, and the [collector's rule](garbage-collection.md) the rest. `setup_rate` was 0.82 and 0.86 in one pair.
 
 ## Profiles and remaining distance
