@@ -212,14 +212,17 @@ func (flow *Flow) getPacingInterval() time.Duration {
 
 // getNextTurnTime returns a time in the past unless the path is congested.
 func (flow *Flow) getNextTurnTime() time.Duration {
-	return max(flow.lastTurnAt+flow.getPacingInterval(), flow.smallMessageAt+flow.vm.path.getMergeInterval(), flow.vm.path.scheduler.getHoldEnd())
+	return max(flow.lastTurnAt+flow.getPacingInterval(), flow.smallMessageAt+flow.vm.path.getMergeInterval(), flow.getHoldEnd())
 }
 
-// HoldFlows keeps all flows from sending data and window updates before the time end. It is safe for concurrent use.
+// HoldFlows keeps the flows with IsTransferable from sending data and window updates before the time end. It is safe for concurrent use.
 func (scheduler *Scheduler) HoldFlows(end time.Duration) { scheduler.holdEnd.Store(int64(end)) }
 
-func (scheduler *Scheduler) getHoldEnd() time.Duration {
-	return time.Duration(scheduler.holdEnd.Load())
+func (flow *Flow) getHoldEnd() time.Duration {
+	if !flow.IsTransferable {
+		return 0
+	}
+	return time.Duration(flow.vm.path.scheduler.holdEnd.Load())
 }
 
 // pacingTimer is a Flow that waits for getNextTurnTime. It implements timerwheel.Timer.

@@ -265,9 +265,13 @@ func TestKnownBugPacingDelaysAFastTransfer(t *testing.T) {
 func TestHeldFlowsSendAtTheEndOfTheHold(t *testing.T) {
 	s := newScript(t)
 	s.scheduler.HoldFlows(s.now + time.Second)
-	conn := s.addConns(s.addVM("a"), 1, testConn{unsentSize: 100})[0]
-	if s.advanceTime(900 * time.Millisecond); conn.unsentSize != 100 {
-		t.Errorf("%d bytes wait during the hold, expected 100", conn.unsentSize)
+	conns := s.addConns(s.addVM("a"), 2, testConn{})
+	conn, immovable := conns[0], conns[1]
+	conn.IsTransferable, conn.unsentSize, immovable.unsentSize = true, 100, 100
+	conn.Submit()
+	immovable.Submit()
+	if s.advanceTime(900 * time.Millisecond); conn.unsentSize != 100 || immovable.unsentSize != 0 {
+		t.Errorf("%d and %d bytes wait during the hold, expected 100 of the transferable flow and 0 of the other", conn.unsentSize, immovable.unsentSize)
 	}
 	if s.advanceTime(200 * time.Millisecond); conn.unsentSize != 0 {
 		t.Errorf("%d bytes wait after the hold, expected 0", conn.unsentSize)

@@ -52,6 +52,8 @@ type Flow struct {
 	hasTimer, hasPacingTimer            bool
 	// isOvertaken means that the guest answers other flows' later data, but not this one's. That data is in no queue.
 	isOvertaken bool
+	// IsTransferable may be set after Open. Scheduler.HoldFlows would only stall a session that cannot move.
+	IsTransferable bool
 }
 
 // Open adds the flow of conn to vm.
@@ -108,7 +110,7 @@ func (flow *Flow) transmit(allowedCost int) { flow.transmitWithin(allowedCost, a
 func (flow *Flow) transmitWithin(dataCost, updateCost int) {
 	path, now := flow.vm.path, flow.getTime()
 	switch {
-	case now < flow.lastTurnAt+flow.getPacingInterval(), now < path.scheduler.getHoldEnd():
+	case now < flow.lastTurnAt+flow.getPacingInterval(), now < flow.getHoldEnd():
 		dataCost, updateCost = 0, 0
 	case now < flow.getNextTurnTime():
 		dataCost = 0
