@@ -126,7 +126,7 @@ func (monitor *healthMonitor) checkHealth() {
 		LacksClients: input.LacksClients, Traffic: uint64(input.Traffic), Degraded: status.Reason != "", Draining: monitor.gate.getStatus().isDraining(),
 	})
 	monitor.applyStatus(status, input)
-	if now := monitor.getTime(); monitor.hasMovableSessions() && monitor.detector.TakeLinkRelief(input.UnderlayLossPercent, now) {
+	if now := monitor.getTime(); status.Reason != "" && monitor.hasMovableSessions() && monitor.detector.TakeLinkRelief(input.UnderlayLossPercent, monitor.planner.getCommitTime(), now) {
 		slog.Warn("holding the sessions' data, so that their transfers get through the link", "duration", health.ReliefTime)
 		for _, eventLoop := range monitor.loops {
 			eventLoop.HoldFlows(now + health.ReliefTime)
@@ -139,7 +139,7 @@ func (monitor *healthMonitor) checkHealth() {
 }
 
 func (inc *incarnation) hasMovableSessions() bool {
-	return inc.gate.getStatus().sessionCount > int(inc.counts.Published.Load()+inc.counts.OldClient.Load())
+	return inc.gate.getStatus().sessionCount > int(inc.counts.Published.Load()+inc.counts.OldClient.Load()) && inc.findOldNodes() == ""
 }
 
 func (monitor *healthMonitor) measureClients(input *health.Input) {

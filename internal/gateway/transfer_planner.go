@@ -92,6 +92,13 @@ func (planner *transferPlanner) hasPlan() bool {
 	return len(planner.plans) > 0
 }
 
+// getCommitTime returns the time of the last committed transfer, or 0.
+func (planner *transferPlanner) getCommitTime() time.Duration {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	return planner.committedAt
+}
+
 // isTransferring reports whether a session that has not moved yet may expect to.
 func (planner *transferPlanner) isTransferring(now time.Duration) bool {
 	planner.mutex.Lock()

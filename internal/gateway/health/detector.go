@@ -112,8 +112,8 @@ type Detector struct {
 	symptomCount, unreachedCount, aloneCount persistence
 	lastSymptom, recoveredAt                 time.Duration
 	holdTime                                 time.Duration
-	// nextRelief is the earliest time at which TakeLinkRelief reports true.
-	nextRelief time.Duration
+	// nextRelief is the earliest time at which TakeLinkRelief reports true. lastRelief is the last one in this degradation, or 0.
+	nextRelief, lastRelief time.Duration
 	// healthyTraffic is a moving average of Sample.Traffic while there is no symptom.
 	healthyTraffic int
 	arrivalCount   uint64
@@ -171,18 +171,19 @@ func (detector *Detector) startHold(reason Reason, now time.Duration) {
 	} else {
 		detector.holdTime = min(2*detector.holdTime, maxHoldTime)
 	}
-	detector.reason, detector.lastSymptom, detector.nextRelief = reason, now, now
+	detector.reason, detector.lastSymptom, detector.nextRelief, detector.lastRelief = reason, now, now, 0
 	if reason != ReasonUnderlayLoss {
 		detector.nextRelief += reliefDelay
 	}
 }
 
 // TakeLinkRelief reports whether a degraded gateway should hold its sessions' data now, which may be what saturates its link.
-func (detector *Detector) TakeLinkRelief(lossPercent int, now time.Duration) bool {
-	if detector.reason == "" || lossPercent < reliefLossPercent || now < detector.nextRelief {
+// lastCommit is the time of the last committed transfer. A relief after which no session has moved is not repeated.
+func (detector *Detector) TakeLinkRelief(lossPercent int, lastCommit, now time.Duration) bool {
+	if detector.reason == "" || lossPercent < reliefLossPercent || now < detector.nextRelief || lastCommit < detector.lastRelief {
 		return false
 	}
-	detector.nextRelief = now + reliefInterval
+	detector.nextRelief, detector.lastRelief = now+reliefInterval, now
 	return true
 }
 

@@ -228,12 +228,27 @@ func TestTwoTenantsCannotFeignClientLoss(t *testing.T) {
 
 func TestLinkReliefIsRare(t *testing.T) {
 	var gateway testGateway
-	if gateway.TakeLinkRelief(100, 0) {
+	if gateway.TakeLinkRelief(100, 0, 0) {
 		t.Error("a gateway that is not degraded holds its data")
 	}
 	gateway.runFor(3*time.Second, lossyInput)
-	if gateway.TakeLinkRelief(36, gateway.now) || !gateway.TakeLinkRelief(80, gateway.now) ||
-		gateway.TakeLinkRelief(80, gateway.now+ReliefTime) || !gateway.TakeLinkRelief(80, gateway.now+time.Minute) {
+	lastCommit := gateway.now + time.Second
+	if gateway.TakeLinkRelief(36, 0, gateway.now) || !gateway.TakeLinkRelief(80, 0, gateway.now) ||
+		gateway.TakeLinkRelief(80, lastCommit, gateway.now+ReliefTime) || !gateway.TakeLinkRelief(80, lastCommit, gateway.now+time.Minute) {
 		t.Error("expected a relief only above the loss of 20% each way, and once a minute")
+	}
+}
+
+func TestLinkReliefThatMovesNoSessionIsNotRepeated(t *testing.T) {
+	var gateway testGateway
+	for index := range 2 {
+		gateway.runFor(3*time.Second, lossyInput)
+		if !gateway.TakeLinkRelief(80, time.Second, gateway.now) {
+			t.Errorf("degradation %d has no relief, expected one", index)
+		}
+		if gateway.runFor(time.Hour, lossyInput); gateway.TakeLinkRelief(80, time.Second, gateway.now) {
+			t.Errorf("degradation %d has a second relief without a transfer, expected none", index)
+		}
+		gateway.runFor(time.Hour, healthyInput)
 	}
 }
