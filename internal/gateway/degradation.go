@@ -123,7 +123,7 @@ func (monitor *healthMonitor) checkHealth() {
 	status := monitor.detector.Update(input, monitor.getTime())
 	monitor.mesh.SetLinkHealth(&ovgatev1.LinkHealth{
 		SilentHostCount: uint32(input.SilentHostCount), UnderlayLossPercent: uint32(input.UnderlayLossPercent), ClientLossPercent: uint32(input.ClientLossPercent),
-		LacksClients: input.LacksClients, Traffic: uint64(input.Traffic), Degraded: status.Reason != "", Draining: monitor.gate.getStatus().isDraining(),
+		ListenerUnreached: input.IsListenerUnreached, Traffic: uint64(input.Traffic), Degraded: status.Reason != "", Draining: monitor.gate.getStatus().isDraining(),
 	})
 	monitor.applyStatus(status, input)
 	if now := monitor.getTime(); status.Reason != "" && monitor.hasMovableSessions() && monitor.detector.TakeLinkRelief(input.UnderlayLossPercent, monitor.planner.getCommitTime(), now) {
@@ -157,7 +157,8 @@ func (monitor *healthMonitor) measureClients(input *health.Input) {
 	}
 	input.ClientLossPercent = health.ComputeClientLoss(totals)
 	// A flood of handshakes can keep the brokers out, but not the segments of open sessions.
-	input.LacksClients = activity.HasSilentClient && !activity.HasInput && !monitor.gate.getStatus().isRefusing() && monitor.reporter.IsListenerUnreached()
+	input.LacksClients = activity.HasSilentClient && !activity.HasInput && !monitor.gate.getStatus().isRefusing()
+	input.IsListenerUnreached = monitor.reporter.IsListenerUnreached()
 }
 
 func (monitor *healthMonitor) measureTraffic(input *health.Input) {
@@ -199,7 +200,7 @@ func (inc *incarnation) listPeerHealth() (peers []health.Peer) {
 		isListed[gateway.Name] = true
 		peers = append(peers, health.Peer{IsDegraded: stated.Degraded, Sample: health.Sample{
 			SilentHostCount: int(stated.SilentHostCount), UnderlayLossPercent: int(stated.UnderlayLossPercent), ClientLossPercent: int(stated.ClientLossPercent),
-			LacksClients: stated.LacksClients, Traffic: int(stated.Traffic),
+			IsListenerUnreached: stated.ListenerUnreached, Traffic: int(stated.Traffic),
 		}})
 	}
 	return peers

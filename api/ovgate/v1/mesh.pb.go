@@ -977,7 +977,7 @@ type LinkHealth struct {
 	SilentHostCount     uint32                 `protobuf:"varint,1,opt,name=silent_host_count,json=silentHostCount,proto3" json:"silent_host_count,omitempty"`
 	UnderlayLossPercent uint32                 `protobuf:"varint,2,opt,name=underlay_loss_percent,json=underlayLossPercent,proto3" json:"underlay_loss_percent,omitempty"`
 	ClientLossPercent   uint32                 `protobuf:"varint,3,opt,name=client_loss_percent,json=clientLossPercent,proto3" json:"client_loss_percent,omitempty"`
-	LacksClients        bool                   `protobuf:"varint,4,opt,name=lacks_clients,json=lacksClients,proto3" json:"lacks_clients,omitempty"`
+	ListenerUnreached   bool                   `protobuf:"varint,4,opt,name=listener_unreached,json=listenerUnreached,proto3" json:"listener_unreached,omitempty"`
 	Traffic             uint64                 `protobuf:"varint,5,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	Degraded            bool                   `protobuf:"varint,6,opt,name=degraded,proto3" json:"degraded,omitempty"`
 	Draining            bool                   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
@@ -1036,9 +1036,9 @@ func (x *LinkHealth) GetClientLossPercent() uint32 {
 	return 0
 }
 
-func (x *LinkHealth) GetLacksClients() bool {
+func (x *LinkHealth) GetListenerUnreached() bool {
 	if x != nil {
-		return x.LacksClients
+		return x.ListenerUnreached
 	}
 	return false
 }
@@ -3033,13 +3033,13 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"feedStatus\x12\x1a\n" +
 	"\bclock_ns\x18\xab\x01 \x01(\x04R\aclockNs\x127\n" +
 	"\vlink_health\x18\x98\x02 \x01(\v2\x15.ovgate.v1.LinkHealthR\n" +
-	"linkHealth\"\x93\x02\n" +
+	"linkHealth\"\x9d\x02\n" +
 	"\n" +
 	"LinkHealth\x12*\n" +
 	"\x11silent_host_count\x18\x01 \x01(\rR\x0fsilentHostCount\x122\n" +
 	"\x15underlay_loss_percent\x18\x02 \x01(\rR\x13underlayLossPercent\x12.\n" +
-	"\x13client_loss_percent\x18\x03 \x01(\rR\x11clientLossPercent\x12#\n" +
-	"\rlacks_clients\x18\x04 \x01(\bR\flacksClients\x12\x18\n" +
+	"\x13client_loss_percent\x18\x03 \x01(\rR\x11clientLossPercent\x12-\n" +
+	"\x12listener_unreached\x18\x04 \x01(\bR\x11listenerUnreached\x12\x18\n" +
 	"\atraffic\x18\x05 \x01(\x04R\atraffic\x12\x1a\n" +
 	"\bdegraded\x18\x06 \x01(\bR\bdegraded\x12\x1a\n" +
 	"\bdraining\x18\a \x01(\bR\bdraining\"\x8b\x01\n" +

@@ -62,8 +62,8 @@ type Sample struct {
 	SilentHostCount int
 	// UnderlayLossPercent is the result of Prober.GetLossPercent, and ClientLossPercent that of ComputeClientLoss.
 	UnderlayLossPercent, ClientLossPercent int
-	// LacksClients is set if neither a broker nor the client of an open session reaches the client port.
-	LacksClients bool
+	// IsListenerUnreached is set if no broker reaches the client port.
+	IsListenerUnreached bool
 	// Traffic is the sessions' load in the cost units of package path, per second.
 	Traffic int
 }
@@ -78,6 +78,8 @@ type Peer struct {
 type Input struct {
 	Sample
 	HostCount int
+	// LacksClients is set if a session waits for its client, and no client sends.
+	LacksClients bool
 	// TenantTraffic is the busiest tenant's part of Traffic.
 	TenantTraffic int
 	// ArrivalCount rises with each session that arrives from another gateway.
@@ -197,7 +199,7 @@ func findSymptom(input Input) Reason {
 	case input.hasMajority(func(peer Sample) bool { return isLossier(input.UnderlayLossPercent, peer.UnderlayLossPercent) }):
 		return ReasonUnderlayLoss
 	// Random loss also fails a series of the brokers' connections now and then.
-	case input.UnderlayLossPercent < minLossPercent && input.hasMajority(func(peer Sample) bool { return input.LacksClients && !peer.LacksClients }):
+	case input.UnderlayLossPercent < minLossPercent && input.LacksClients && input.hasMajority(func(peer Sample) bool { return input.IsListenerUnreached && !peer.IsListenerUnreached }):
 		return ReasonClientsUnreachable
 	case input.hasMajority(func(peer Sample) bool { return isLossier(input.ClientLossPercent, peer.ClientLossPercent) }):
 		return ReasonClientLoss

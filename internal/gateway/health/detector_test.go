@@ -30,9 +30,10 @@ func (gateway *testGateway) runFor(duration time.Duration, input Input) (status 
 func newPeers(count int, sample Sample) []Peer { return slices.Repeat([]Peer{{Sample: sample}}, count) }
 
 var (
-	lossySample  = Sample{UnderlayLossPercent: 36}
-	healthyInput = Input{Peers: newPeers(3, Sample{})}
-	lossyInput   = Input{Sample: lossySample, Peers: healthyInput.Peers}
+	lossySample     = Sample{UnderlayLossPercent: 36}
+	unreachedSample = Sample{IsListenerUnreached: true}
+	healthyInput    = Input{Peers: newPeers(3, Sample{})}
+	lossyInput      = Input{Sample: lossySample, Peers: healthyInput.Peers}
 )
 
 func TestDecision(t *testing.T) {
@@ -60,8 +61,10 @@ func TestDecision(t *testing.T) {
 		"peers lack hosts instead":  {input: Input{Sample: lossySample, Peers: newPeers(3, Sample{SilentHostCount: 50})}},
 		"client loss":               {input: Input{Sample: Sample{ClientLossPercent: 20}, Peers: newPeers(3, Sample{ClientLossPercent: 2})}, expected: Status{Reason: ReasonClientLoss}},
 		"client loss of the fleet":  {input: Input{Sample: Sample{ClientLossPercent: 20}, Peers: newPeers(3, Sample{ClientLossPercent: 15})}},
-		"no clients":                {input: Input{Sample: Sample{LacksClients: true}, Peers: healthyInput.Peers}, expected: Status{Reason: ReasonClientsUnreachable}},
-		"no clients at any gateway": {input: Input{Sample: Sample{LacksClients: true}, Peers: newPeers(3, Sample{LacksClients: true})}},
+		"no clients":                {input: Input{Sample: unreachedSample, LacksClients: true, Peers: healthyInput.Peers}, expected: Status{Reason: ReasonClientsUnreachable}},
+		"no clients at any gateway": {input: Input{Sample: unreachedSample, LacksClients: true, Peers: newPeers(3, unreachedSample)}},
+		"only the brokers are cut":  {input: Input{Sample: unreachedSample, Peers: healthyInput.Peers}},
+		"only a client is cut":      {input: Input{LacksClients: true, Peers: healthyInput.Peers}},
 		"one tenant saturates the link": {
 			input: Input{Sample: Sample{UnderlayLossPercent: 36, SilentHostCount: 50, Traffic: heavy}, TenantTraffic: heavy / 2, Peers: newPeers(3, Sample{Traffic: heavy / 2})},
 		},
