@@ -43,6 +43,8 @@ While other programs saturated those cores, three runs left 3, 3 and 291 session
 - **That each symptom can be compared by itself.** With overloaded hosts, some gateways saw loss and others silent hosts. Those without an answering host probed the control nodes instead, and so looked perfect. Four of 24 gateways became degraded and 14 tried to move some hosts' sessions. A peer now counts only if it is healthy in every respect.
 - **That a sample of too few probes should count as no loss.** A peer that had yet to raise its rate was then evidence against the gateway. Turning the bursts off under shared loss had the same effect once in a simulated hour, so they are only smaller.
 - **That transfers get through a saturated link.** With 20 downloads on 500 packets a second and queues of 0.5 s, none did in 20 s, and with 0.1 s the last took 16 s. Holding the flows' data made that 8 s in both.
+- **That a link which loses 60% of the probes has no working session.** With that loss toward four of five hosts, a client of 19bcf43 on the fifth had echoes of 6.0 and 5.9 s, a minute apart, because another session could not move. The hold now covers only sessions that can move, and repeats only after a commit. Ending it early instead would still have stalled the others while the transfers fail. The cost is that their downloads can keep the link saturated.
+- **That a peer which does not lack clients is reached.** One without sessions never lacks them, so a cut of both gateways' client ports moved all sessions to the empty one. Peers now state whether the brokers reach them. `client_loss` keeps this weakness: to count only peers with a measurement would leave a busy gateway among idle ones undetected.
 
 ## Still wrong
 
