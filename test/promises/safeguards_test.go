@@ -38,7 +38,7 @@ var testNames = map[string]string{
 	"transfers":  "TestTransfersKeepPromises",
 }
 
-var drainCheckEdit = edit{"gateway/gate.go", "case g.status.isDraining():", "case g.status.isTerminating:"}
+var drainCheckEdit = edit{"gateway/gate.go", "case g.status.isDraining() && !g.status.isReplaced:", "case g.status.isTerminating && !g.status.isReplaced:"}
 
 var safeguards = map[string]safeguard{
 	"transfers_retention": {ruleAddress, []edit{
