@@ -45,6 +45,7 @@ While other programs saturated those cores, three runs left 3, 3 and 291 session
 - **That transfers get through a saturated link.** With 20 downloads on 500 packets a second and queues of 0.5 s, none did in 20 s, and with 0.1 s the last took 16 s. Holding the flows' data made that 8 s in both.
 - **That a link which loses 60% of the probes has no working session.** With that loss toward four of five hosts, a client of 19bcf43 on the fifth had echoes of 6.0 and 5.9 s, a minute apart, because another session could not move. The hold now covers only sessions that can move, and repeats only after a commit. Ending it early instead would still have stalled the others while the transfers fail. The cost is that their downloads can keep the link saturated.
 - **That a peer which does not lack clients is reached.** One without sessions never lacks them, so a cut of both gateways' client ports moved all sessions to the empty one. Peers now state whether the brokers reach them. `client_loss` keeps this weakness: to count only peers with a measurement would leave a busy gateway among idle ones undetected.
+- **That any node can stand in for a missing host.** With one host, two of the three targets were control nodes, and a cut from the control plane degraded the gateway. At most one is a target now.
 
 ## Still wrong
 

@@ -179,7 +179,9 @@ func (monitor *healthMonitor) measureUnderlay(input *health.Input) {
 	targets, input.HostCount = monitor.mesh.ListAnsweringHosts()
 	input.SilentHostCount = input.HostCount - len(targets)
 	if input.HostCount < minProbeTargetCount {
-		others := slices.DeleteFunc(monitor.mesh.ListPeers(ovgatev1.Role_ROLE_CONTROL, ovgatev1.Role_ROLE_GATEWAY), func(peer *mesh.Peer) bool { return !monitor.mesh.IsHeard(peer) })
+		// Only one target is left out, so a second control node would make a cut from the control plane count as loss.
+		controls := monitor.listHeardPeers(ovgatev1.Role_ROLE_CONTROL)
+		others := slices.Concat(controls[:min(len(controls), 1)], monitor.listHeardPeers(ovgatev1.Role_ROLE_GATEWAY))
 		targets = append(targets, others[:min(len(others), minProbeTargetCount-input.HostCount)]...)
 	}
 	state := &monitor.degradation
@@ -187,6 +189,10 @@ func (monitor *healthMonitor) measureUnderlay(input *health.Input) {
 	defer state.mutex.Unlock()
 	state.targets, input.UnderlayLossPercent = targets, state.prober.GetLossPercent()
 	state.prober.ReviewPeers(input.Peers, monitor.getTime())
+}
+
+func (inc *incarnation) listHeardPeers(role ovgatev1.Role) []*mesh.Peer {
+	return slices.DeleteFunc(inc.mesh.ListPeers(role), func(peer *mesh.Peer) bool { return !inc.mesh.IsHeard(peer) })
 }
 
 // listPeerHealth returns one incarnation of each other node, since those of a node share its link.

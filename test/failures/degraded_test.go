@@ -148,6 +148,21 @@ func TestOtherFaultsMoveNoSession(t *testing.T) {
 	}
 }
 
+// With a single host, other nodes stand in as the targets of the probes.
+func TestCutFromTheControlPlaneMovesNoSession(t *testing.T) {
+	t.Parallel()
+	fleet := duplex.StartFleet(t, "--controls", "3", "--gateways", "2", "--hosts", "1")
+	sessions := fleet.OpenEachState("gateway-0")
+	fleet.RunSim("fault", "partition", "gateway-0", "controls")
+	time.Sleep(degradedObservation)
+	duplex.RequireExchange(t, sessions...)
+	for _, session := range sessions {
+		if gateway := session.Client.Info().Gateway; gateway != "gateway-0" {
+			t.Errorf("%s is on %s, expected it to stay on gateway-0", session, gateway)
+		}
+	}
+}
+
 // The downloads fill a queue of 0.5 s each way, which no transfer gets through.
 func TestSessionsLeaveALinkThatTheySaturate(t *testing.T) {
 	const packetRate, downloadCount, chunkCount, chunkSize = 500, 20, 32, 64 << 10
