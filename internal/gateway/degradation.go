@@ -123,10 +123,10 @@ func (monitor *healthMonitor) checkHealth() {
 	status := monitor.detector.Update(input, monitor.getTime())
 	monitor.mesh.SetLinkHealth(&ovgatev1.LinkHealth{
 		SilentHostCount: uint32(input.SilentHostCount), UnderlayLossPercent: uint32(input.UnderlayLossPercent), ClientLossPercent: uint32(input.ClientLossPercent),
-		LacksClients: input.LacksClients, Traffic: uint64(input.Traffic), Degraded: status.Reason != "", Draining: monitor.gate.getStatus().isDraining(),
+		ListenerUnreached: input.IsListenerUnreached, Traffic: uint64(input.Traffic), Degraded: status.Reason != "", Draining: monitor.gate.getStatus().isDraining(),
 	})
 	monitor.applyStatus(status, input)
-	if now := monitor.getTime(); monitor.hasMovableSessions() && monitor.detector.TakeLinkRelief(input.UnderlayLossPercent, now) {
+	if now := monitor.getTime(); status.Reason != "" && monitor.hasMovableSessions() && monitor.detector.TakeLinkRelief(input.UnderlayLossPercent, monitor.planner.getCommitTime(), now) {
 		slog.Warn("holding the sessions' data, so that their transfers get through the link", "duration", health.ReliefTime)
 		for _, eventLoop := range monitor.loops {
 			eventLoop.HoldFlows(now + health.ReliefTime)
@@ -139,7 +139,7 @@ func (monitor *healthMonitor) checkHealth() {
 }
 
 func (inc *incarnation) hasMovableSessions() bool {
-	return inc.gate.getStatus().sessionCount > int(inc.counts.Published.Load()+inc.counts.OldClient.Load())
+	return inc.gate.getStatus().sessionCount > int(inc.counts.Published.Load()+inc.counts.OldClient.Load()) && inc.findOldNodes() == ""
 }
 
 func (monitor *healthMonitor) measureClients(input *health.Input) {
@@ -157,7 +157,8 @@ func (monitor *healthMonitor) measureClients(input *health.Input) {
 	}
 	input.ClientLossPercent = health.ComputeClientLoss(totals)
 	// A flood of handshakes can keep the brokers out, but not the segments of open sessions.
-	input.LacksClients = activity.HasSilentClient && !activity.HasInput && !monitor.gate.getStatus().isRefusing() && monitor.reporter.IsListenerUnreached()
+	input.LacksClients = activity.HasSilentClient && !activity.HasInput && !monitor.gate.getStatus().isRefusing()
+	input.IsListenerUnreached = monitor.reporter.IsListenerUnreached()
 }
 
 func (monitor *healthMonitor) measureTraffic(input *health.Input) {
@@ -178,7 +179,9 @@ func (monitor *healthMonitor) measureUnderlay(input *health.Input) {
 	targets, input.HostCount = monitor.mesh.ListAnsweringHosts()
 	input.SilentHostCount = input.HostCount - len(targets)
 	if input.HostCount < minProbeTargetCount {
-		others := slices.DeleteFunc(monitor.mesh.ListPeers(ovgatev1.Role_ROLE_CONTROL, ovgatev1.Role_ROLE_GATEWAY), func(peer *mesh.Peer) bool { return !monitor.mesh.IsHeard(peer) })
+		// Only one target is left out, so a second control node would make a cut from the control plane count as loss.
+		controls := monitor.listHeardPeers(ovgatev1.Role_ROLE_CONTROL)
+		others := slices.Concat(controls[:min(len(controls), 1)], monitor.listHeardPeers(ovgatev1.Role_ROLE_GATEWAY))
 		targets = append(targets, others[:min(len(others), minProbeTargetCount-input.HostCount)]...)
 	}
 	state := &monitor.degradation
@@ -186,6 +189,10 @@ func (monitor *healthMonitor) measureUnderlay(input *health.Input) {
 	defer state.mutex.Unlock()
 	state.targets, input.UnderlayLossPercent = targets, state.prober.GetLossPercent()
 	state.prober.ReviewPeers(input.Peers, monitor.getTime())
+}
+
+func (inc *incarnation) listHeardPeers(role ovgatev1.Role) []*mesh.Peer {
+	return slices.DeleteFunc(inc.mesh.ListPeers(role), func(peer *mesh.Peer) bool { return !inc.mesh.IsHeard(peer) })
 }
 
 // listPeerHealth returns one incarnation of each other node, since those of a node share its link.
@@ -199,7 +206,7 @@ func (inc *incarnation) listPeerHealth() (peers []health.Peer) {
 		isListed[gateway.Name] = true
 		peers = append(peers, health.Peer{IsDegraded: stated.Degraded, Sample: health.Sample{
 			SilentHostCount: int(stated.SilentHostCount), UnderlayLossPercent: int(stated.UnderlayLossPercent), ClientLossPercent: int(stated.ClientLossPercent),
-			LacksClients: stated.LacksClients, Traffic: int(stated.Traffic),
+			IsListenerUnreached: stated.ListenerUnreached, Traffic: int(stated.Traffic),
 		}})
 	}
 	return peers
