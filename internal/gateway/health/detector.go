@@ -62,8 +62,8 @@ type Sample struct {
 	SilentHostCount int
 	// UnderlayLossPercent is the result of Prober.GetLossPercent, and ClientLossPercent that of ComputeClientLoss.
 	UnderlayLossPercent, ClientLossPercent int
-	// LacksClients is set if neither a broker nor the client of an open session reaches the client port.
-	LacksClients bool
+	// IsListenerUnreached is set if no broker reaches the client port.
+	IsListenerUnreached bool
 	// Traffic is the sessions' load in the cost units of package path, per second.
 	Traffic int
 }
@@ -78,6 +78,8 @@ type Peer struct {
 type Input struct {
 	Sample
 	HostCount int
+	// LacksClients is set if a session waits for its client, and no client sends.
+	LacksClients bool
 	// TenantTraffic is the busiest tenant's part of Traffic.
 	TenantTraffic int
 	// ArrivalCount rises with each session that arrives from another gateway.
@@ -112,8 +114,8 @@ type Detector struct {
 	symptomCount, unreachedCount, aloneCount persistence
 	lastSymptom, recoveredAt                 time.Duration
 	holdTime                                 time.Duration
-	// nextRelief is the earliest time at which TakeLinkRelief reports true.
-	nextRelief time.Duration
+	// nextRelief is the earliest time at which TakeLinkRelief reports true. lastRelief is the last one in this degradation, or 0.
+	nextRelief, lastRelief time.Duration
 	// healthyTraffic is a moving average of Sample.Traffic while there is no symptom.
 	healthyTraffic int
 	arrivalCount   uint64
@@ -171,18 +173,19 @@ func (detector *Detector) startHold(reason Reason, now time.Duration) {
 	} else {
 		detector.holdTime = min(2*detector.holdTime, maxHoldTime)
 	}
-	detector.reason, detector.lastSymptom, detector.nextRelief = reason, now, now
+	detector.reason, detector.lastSymptom, detector.nextRelief, detector.lastRelief = reason, now, now, 0
 	if reason != ReasonUnderlayLoss {
 		detector.nextRelief += reliefDelay
 	}
 }
 
 // TakeLinkRelief reports whether a degraded gateway should hold its sessions' data now, which may be what saturates its link.
-func (detector *Detector) TakeLinkRelief(lossPercent int, now time.Duration) bool {
-	if detector.reason == "" || lossPercent < reliefLossPercent || now < detector.nextRelief {
+// lastCommit is the time of the last committed transfer. A relief after which no session has moved is not repeated.
+func (detector *Detector) TakeLinkRelief(lossPercent int, lastCommit, now time.Duration) bool {
+	if detector.reason == "" || lossPercent < reliefLossPercent || now < detector.nextRelief || lastCommit < detector.lastRelief {
 		return false
 	}
-	detector.nextRelief = now + reliefInterval
+	detector.nextRelief, detector.lastRelief = now+reliefInterval, now
 	return true
 }
 
@@ -196,7 +199,7 @@ func findSymptom(input Input) Reason {
 	case input.hasMajority(func(peer Sample) bool { return isLossier(input.UnderlayLossPercent, peer.UnderlayLossPercent) }):
 		return ReasonUnderlayLoss
 	// Random loss also fails a series of the brokers' connections now and then.
-	case input.UnderlayLossPercent < minLossPercent && input.hasMajority(func(peer Sample) bool { return input.LacksClients && !peer.LacksClients }):
+	case input.UnderlayLossPercent < minLossPercent && input.LacksClients && input.hasMajority(func(peer Sample) bool { return input.IsListenerUnreached && !peer.IsListenerUnreached }):
 		return ReasonClientsUnreachable
 	case input.hasMajority(func(peer Sample) bool { return isLossier(input.ClientLossPercent, peer.ClientLossPercent) }):
 		return ReasonClientLoss
