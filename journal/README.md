@@ -52,6 +52,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [heard-host-changes.md](heard-host-changes.md) | A gateway with 12,000 hosts |
 | [host-cost.md](host-cost.md) | What a host spends on a message, and the layout of its data path |
 | [host-deletion.md](host-deletion.md) | A host deletes only a VM whose record it holds |
+| [host-fast-path.md](host-fast-path.md) | The host's kernel fast path |
 | [host-handoff.md](host-handoff.md) | Who holds a VM's epoch, and how an old host forwards |
 | [hot-vm-resume.md](hot-vm-resume.md) | The resume of a VM with thousands of sessions |
 | [hypervisor-stand-in.md](hypervisor-stand-in.md) | The hypervisor stand-in |

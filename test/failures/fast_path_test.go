@@ -22,6 +22,7 @@ const hostMetricsEndpoint = "127.0.0.1:7440"
 var fastPathSamplePattern = regexp.MustCompile(`(?m)^ovgate_host_fast_path_packets_total.*$`)
 
 func startFastPathTestbed(t *testing.T) *testbed {
+	testenv.RequireTCX(t)
 	testenv.RequireProgram(t, "curl")
 	bed := newTestbed(t)
 	bed.hostFlags = []string{"--fast-path-device", "eth0", "--metrics-listen", hostMetricsEndpoint}

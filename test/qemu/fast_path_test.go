@@ -14,6 +14,7 @@ var fastPathSamplePattern = regexp.MustCompile(`(?m)^ovgate_host_fast_path_packe
 // TestFastPath runs the agents with the capabilities of the packaged unit.
 func TestFastPath(t *testing.T) {
 	t.Parallel()
+	testenv.RequireTCX(t)
 	testenv.RequireProgram(t, "curl")
 	const metricsEndpoint = "127.0.0.1:7440"
 	s := startScenario(t)

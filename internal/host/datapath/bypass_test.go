@@ -242,6 +242,7 @@ func (path *bypassPath) expectExchange(expected carrier) {
 
 // runBypassTests gives each test a new connection that the kernel has.
 func runBypassTests(t *testing.T, tests map[string]func(*bypassPath)) {
+	testenv.RequireTCX(t)
 	if !testenv.EnterNetworkNamespace(t) {
 		return
 	}
