@@ -68,7 +68,11 @@ The end-to-end tests then passed at their first run. `test/promises` found one m
 
 A killed gateway's clients have about 2.6 s from the missed heartbeat to the verdict, so they connect first and the successor waits. In a profile of the 5.5 s after the kill, each session cost its client 2.6 ms, its successor 1.8 ms and its host 0.8 ms, with its ordinary traffic. A quarter of the client's part is its polls and verdict queries, and 44% of the successor's is the handshake.
 
-So 20,000 need about 100 core-seconds, half of them in the simulated clients. In the 4.6 s until the goal, that is 22 cores, and 2,500 sessions on 4 cores are the same load as 20,000 on 32. The goal was not measured at its size. On 4 cores, 20,000 clients poll four times a second until they have a witness's answer, which alone exceeds the machine, and no handshake ends within its timeout.
+So 20,000 need about 100 core-seconds, half of them in the simulated clients. In the 4.6 s until the goal, that is 22 cores, and 2,500 sessions on 4 cores are the same load as 20,000 on 32. On 4 cores, 20,000 clients poll four times a second until they have a witness's answer, which alone exceeds the machine, and no handshake ends within its timeout.
+
+That estimate was wrong. On an idle machine with 32 cores, `failover.yaml` kept all 20,000 sessions, but the median continued 14.0 and 13.9 s after the verdict, and the p99.9 after 16.4 and 15.7 s. In a third run, whose virtual CPUs waited 1,493 s for physical ones, 5,791 continued. On 16 cores 3,489 did, and the others were reset up to 45.6 s after the kill. The simulator gives its clients half of the cores. A profile on 20 cores showed the four client processes at their limit, mostly opening sockets for polls and queries, while 45% of the machine was idle, and each successor used a third of a core or less.
+
+**A question for several machines:** do the gateways and agents take 20,000 sessions within 2 s if the clients have CPUs of their own, as real ones do? One machine cannot answer that, because its clients saturate first.
 
 With real ssh, scp and pgbench, the longest stall of two kills was 3.15 s, of which the verdict takes 3.1 s. A Linux guest with BBR was back at its previous rate in the first or second second after the verdict, for downloads of 0.3 to 400 MB/s and with 1% loss. The snapshot describes the crash as a pause, so the existing repair of its timers applies.
 
