@@ -74,6 +74,8 @@ That estimate was wrong. On an idle machine with 32 cores, `failover.yaml` kept 
 
 **A question for several machines:** do the gateways and agents take 20,000 sessions within 2 s if the clients have CPUs of their own, as real ones do? One machine cannot answer that, because its clients saturate first.
 
+They do, in two runs of three. On 44 machines (16 with 4 cores for the four gateway nodes, 8 for the hosts, 16 with 8 cores for the clients, of which the workers get half), all 20,000 continued in each run, byte-exact. The medians were 476, 400 and 654 ms, the p99 1,249, 974 and 2,345, the p99.9 1,728, 1,215 and 2,627, and the maxima 4.0, 1.6 and 5.6 s. The clients' own lag reached 1.7, 2.0 and 2.6 s, so they probably still make the tail; no profile confirms that. Four times the clients' cores cut the median by a factor of 30, which shows that the single machine was in an overload that feeds itself.
+
 With real ssh, scp and pgbench, the longest stall of two kills was 3.15 s, of which the verdict takes 3.1 s. A Linux guest with BBR was back at its previous rate in the first or second second after the verdict, for downloads of 0.3 to 400 MB/s and with 1% loss. The snapshot describes the crash as a pause, so the existing repair of its timers applies.
 
 ## Cost without failover
