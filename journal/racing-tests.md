@@ -12,3 +12,7 @@ None of the four was a defect of the product. Each cause was confirmed before it
 Stopping `connect` during the download did not force the second failure, although the missing credit was the first guess. The gateway's window then doubled, so both conditions must hold.
 
 Steering is a quick way to find tests that expect loopback to be synchronous. In a new network and mount namespace, mount `sysfs`, write `1` to `/sys/class/net/lo/queues/rx-0/rps_cpus`, and run the test on other CPUs.
+
+## A repeated window update took the redirect
+
+`TestFullSizeSegmentsFitTheUnderlay` needs the first packets after a pause to be full segments, since the old host's redirect then stops the gateway. In one run of 24 it forwarded a single bare ACK instead. My first guess was a delayed ACK, so I made the test wait for half a second without a packet. In one run of 24 that wait timed out after 30 s, with a packet every 500 ms. That is the repetition of a window update: the download before the pause had ended with a closed window, and the gateway repeats the update up to 240 times until the guest sends data. The test now lets the guest send one byte, and waits until the gateway is quiet. Its assertions are unchanged, and 72 of 72 runs passed.

@@ -25,6 +25,24 @@ func setJumboMTU(t *testing.T, c *harness.Cluster, g guest) {
 	c.RunSim("vm", "exec", g.name, "--", testenv.RequireProgram(t, "ip"), "link", "set", "eth0", "mtu", strconv.Itoa(jumboMTU))
 }
 
+// waitUntilGatewayIsQuiet keeps a bare ACK from causing the redirect of a later pause, after which no data would be forwarded.
+// If download has ended with a closed window, the gateway repeats its window update twice a second until the guest sends a byte.
+func waitUntilGatewayIsQuiet(t *testing.T, host harness.Node, download *transfer) {
+	t.Helper()
+	const ackDuration, quietDuration = 100 * time.Millisecond, 600 * time.Millisecond
+	countPackets := func() float64 { return harness.SumMetric(t, host, "ovgate_host_packets_total", `direction="to_guest"`) }
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		require(t, errors.Join(download.send(1), download.receive(1)))
+		time.Sleep(ackDuration)
+		count := countPackets()
+		time.Sleep(quietDuration)
+		if addedCount := countPackets() - count; addedCount > 0 {
+			return fmt.Errorf("the guest got %g packets in %v, expected none", addedCount, quietDuration)
+		}
+		return nil
+	})
+}
+
 func TestFullSizeSegmentsFitTheUnderlay(t *testing.T) {
 	testenv.RequireRoot(t)
 	t.Parallel()
@@ -42,6 +60,8 @@ func TestFullSizeSegmentsFitTheUnderlay(t *testing.T) {
 				waitForSender := runAsync(func() error { return x.send(size) })
 				require(t, errors.Join(x.receive(size), waitForSender()))
 			}
+			source, destination := c.GetNode("host-0"), c.GetNode("host-1")
+			waitUntilGatewayIsQuiet(t, source, download)
 
 			// The gateway learns of the pause only from the redirect, so the old host forwards the next window.
 			c.RunSim("fault", "disable-paths", "announcement", "feed")
@@ -50,7 +70,6 @@ func TestFullSizeSegmentsFitTheUnderlay(t *testing.T) {
 				_, err := c.Migrate(g.name, 3*time.Second, "--to", "host-1")
 				return err
 			})
-			source, destination := c.GetNode("host-0"), c.GetNode("host-1")
 			harness.WaitUntil(t, harness.IOTimeout, func() error {
 				if harness.SumMetric(t, source, "ovgate_host_running_vms") > 0 {
 					return errors.New("the VM has not paused")
