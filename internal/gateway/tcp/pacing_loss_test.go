@@ -180,6 +180,7 @@ func (c lossCase) resumeAfterLoss(g *pacedGuest, hasReply bool) time.Duration {
 
 	path.isPaused, path.delay = false, 0
 	start := g.now
+	g.resumeTime = time.Now()
 	for _, data := range path.queue {
 		g.incoming <- data
 	}
@@ -252,7 +253,9 @@ func TestPacingDelayOfALinuxGuestIsReported(t *testing.T) {
 	c := lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: 3 * time.Second, disabledOptions: []string{"tcp_sack"}}
 	g := c.startGuest(t)
 	g.inputInterval = 20 * time.Millisecond
-	stall := c.measureStall(g)
+	c.measureStall(g)
+	// The guest's delay is in real time, and the driver's clock stands still between two calls of runUntil.
+	stall := time.Since(g.resumeTime)
 	t.Logf("stall: %s, pacing delay: %s", stall, g.pacingDelay)
 	if stall < time.Second {
 		t.Skipf("the reply ended after %s; the fault depends on BBR's bandwidth samples, and did not show", stall)

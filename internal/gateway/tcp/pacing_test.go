@@ -120,6 +120,8 @@ type pacedGuest struct {
 	writtenSize, grantedSize int
 	// inputInterval, if not 0, separates the bytes that a lossCase sends to the guest after the resume.
 	inputInterval time.Duration
+	// resumeTime is the real time of a lossCase's resume.
+	resumeTime time.Time
 }
 
 // startPacedGuest returns after a bulk transfer and 30 small writes, with a path.edge that permits one more segment.
