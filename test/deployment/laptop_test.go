@@ -123,9 +123,9 @@ func TestPort443BehindAProxySurvivesAnUpgrade(t *testing.T) {
 	s.waitForGateways("gateway-0 ready "+newVersion, "gateway-1 ready "+newVersion)
 
 	assignClientAddresses(s, 100, 131)
-	s.runBlock("Upgrade a gateway", gateways, "PACKAGE="+getPackage(t, newVersion), "OLD=0", "NEW=100")
-	// The sessions move through the proxy, and the old processes exit.
-	s.waitForGateways("gateway-0 ready "+newVersion, "gateway-1 ready "+newVersion)
+	s.runBlock("Upgrade a gateway", gateways, "PACKAGE="+getPackage(t, oldVersion), "OLD=0", "NEW=100")
+	// The sessions move through the proxy, and the old processes exit. Returning to oldVersion shows that in the listing.
+	s.waitForGateways("gateway-0 ready "+oldVersion, "gateway-1 ready "+oldVersion)
 	second := s.openSessionsOnAllGateways("alice")
 	s.checkMainJob(slices.Concat(first, second))
 	closeSessions(first)
