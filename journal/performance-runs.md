@@ -156,3 +156,18 @@ On four shared cores the mix had cost 77 to 107 µs a message against 67 to 73 f
 | `bulk_upload`, Gbit/s per core | 5.1 (3.0 to 5.2) | 5.8 (4.5 to 6.7) | 5.5 (4.3 to 5.7) | 1.2 times, **missed** |
 | `bulk_download`, Gbit/s per core | 5.3 (4.6 to 6.0) | 4.4 (4.2 to 5.1) | 4.7 (2.6 to 6.3) | 1.2 times, **missed** |
 | `memory` per session, KiB | 17.5 (17.5 to 17.8) | 16.9 (16.9 to 17.3) | 25.0 (24.9 to 25.0) | Below HAProxy |
+
+## The storm with failover, limits and degraded gateways
+
+Three runs of `storm.yaml` at d1116cf1 on an idle machine with 32 cores, without alternating runs of an older version. All passed, and lost no session.
+
+| | First, second and third run |
+| --- | --- |
+| Virtual CPUs' wait for physical ones, s | 49; 2; 5 |
+| Stall p99 at 200 migrations a minute, ms | 5.0; 3.2; 3.6 |
+| Stall maximum at that rate, ms | 85; 63; 59 |
+| Stall p99 at 2,000 a minute, ms | 5.4; 5.6; 6.0 |
+| Hot VMs' p99 at that rate, ms | 63; 33; 61 |
+| Stall maximum at that rate, ms | 78; 41; 72 |
+| Gateway and host µs per message | 78 and 86; 74 and 79; 75 and 82 |
+| Gateway memory per session, KiB | 15.8; 15.8; 15.9 |

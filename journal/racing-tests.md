@@ -16,3 +16,7 @@ Steering is a quick way to find tests that expect loopback to be synchronous. In
 ## A repeated window update took the redirect
 
 `TestFullSizeSegmentsFitTheUnderlay` needs the first packets after a pause to be full segments, since the old host's redirect then stops the gateway. In one run of 24 it forwarded a single bare ACK instead. My first guess was a delayed ACK, so I made the test wait for half a second without a packet. In one run of 24 that wait timed out after 30 s, with a packet every 500 ms. That is the repetition of a window update: the download before the pause had ended with a closed window, and the gateway repeats the update up to 240 times until the guest sends data. The test now lets the guest send one byte, and waits until the gateway is quiet. Its assertions are unchanged, and 72 of 72 runs passed.
+
+## A clock that stands still between steps
+
+`TestPacingDelayOfALinuxGuestIsReported` once saw a reported delay of 2.66 s within a stall of 2.57 s. Sixty other runs had the same delay and stalls of 2.73 to 2.75 s. I first guessed that the delay had begun before the resume, but sleeps at three points before it changed nothing. The driver's clock advances only inside `runUntil`, which that test calls about 130 times. A sleep of 2 ms between those calls gave stalls of 2.46 s. The test now measures the stall in real time, as the guest does.
