@@ -116,7 +116,7 @@ var safeguards = map[string]safeguard{
 		{"gateway/session/session.go", "s.owner.RequestCredit(s.output.UnsentSize())", ""},
 	}},
 	"guests_keepalive":   {ruleClientEnd, []edit{{"gateway/tcp/keepalive.go", "keepaliveDelay = time.Minute", "keepaliveDelay = time.Hour"}}},
-	"guests_mac_address": {ruleStall, []edit{{"host/datapath/tap/arp.go", "guest.setMAC(mac)", ""}}},
+	"guests_mac_address": {ruleStall, []edit{{"host/datapath/tap/arp.go", "guest.setMAC(mac)\n\t\tguest.isConfirmed.Store(true)", "guest.isConfirmed.Store(true)"}}},
 	"mtu_discovery":      {ruleStall, []edit{{"gateway/path/mtu.go", "func (path *Path) CheckMTU() {", "func (path *Path) CheckMTU() {\n\treturn"}}},
 	// A gateway accepts a conditional ticket whatever has become of its token.
 	"access_digests": {ruleToken, []edit{{"cluster/feed/access.go", "return ErrAccessChanged", "continue"}}},
