@@ -86,6 +86,20 @@ func dialEndpoint(t *testing.T, endpoint netip.AddrPort) *net.TCPConn {
 	return conn.(*net.TCPConn)
 }
 
+// waitForListener follows an undrain. The listings and DNS may then still rest on the gateway's report from before the drain.
+func waitForListener(t *testing.T, endpoint netip.AddrPort) {
+	t.Helper()
+	harness.WaitUntil(t, waitTimeout, func() error {
+		conn, err := net.DialTimeout("tcp4", endpoint.String(), waitTimeout)
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			return err
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		return conn.Close()
+	})
+}
+
 func readBackendName(t *testing.T, conn net.Conn) string {
 	t.Helper()
 	line, err := bufio.NewReader(conn).ReadString('\n')

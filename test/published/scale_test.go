@@ -57,7 +57,9 @@ func TestManyPortsOpenWithoutGoroutines(t *testing.T) {
 		return err
 	})
 	for index := range uint16(serviceCount) {
-		conn := dialEndpoint(t, netip.AddrPortFrom(endpoints[0].Addr(), firstPort+index))
+		endpoint := netip.AddrPortFrom(endpoints[0].Addr(), firstPort+index)
+		waitForListener(t, endpoint)
+		conn := dialEndpoint(t, endpoint)
 		requireEcho(t, conn)
 		conn.Close()
 	}

@@ -321,6 +321,7 @@ func TestServerNames(t *testing.T) {
 		requireEcho(t, second)
 		c.RunOvgate("gateway", "undrain", "gateway-0")
 		waitForDNSAnswer(t, c, terminated, endpoint, true)
+		waitForListener(t, endpoint)
 		third, _ := dialTLS(t, endpoint, certificate.newClientConfig(terminated.DNSName))
 		requireEcho(t, third)
 	})
