@@ -21,6 +21,6 @@ Steering is a quick way to find tests that expect loopback to be synchronous. In
 
 `TestPacingDelayOfALinuxGuestIsReported` once saw a reported delay of 2.66 s within a stall of 2.57 s. Sixty other runs had the same delay and stalls of 2.73 to 2.75 s. I first guessed that the delay had begun before the resume, but sleeps at three points before it changed nothing. The driver's clock advances only inside `runUntil`, which that test calls about 130 times. A sleep of 2 ms between those calls gave stalls of 2.46 s. The test now measures the stall in real time, as the guest does.
 
-## A report from before the drain
+## Ports that were reported while they closed
 
-`TestManyPortsOpenWithoutGoroutines` drained its gateway, undrained it 32 ms later, waited until no service was listed as unserved, and was refused at the first port. By reading, the listing still rested on the gateway's report from before the drain. The test, and one of port 443 with the same steps, now wait for each listener. So they no longer check that a listed port is open after an undrain, which is a known issue.
+`TestManyPortsOpenWithoutGoroutines` drained its gateway, undrained it 32 ms later, waited until no service was listed as unserved, and was refused at the first port. I first blamed a report from before the drain, and let the test retry, which made it weaker. But an undrain waits for a new report. By reading, that report's bitmap was stale, because the gateway stored it only after it had closed all 1,100 ports. It now clears the bitmap first. The test has no retry, and waits for a closed port instead of any reset before its undrain.

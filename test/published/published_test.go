@@ -86,17 +86,17 @@ func dialEndpoint(t *testing.T, endpoint netip.AddrPort) *net.TCPConn {
 	return conn.(*net.TCPConn)
 }
 
-// waitForListener follows an undrain. The listings and DNS may then still rest on the gateway's report from before the drain.
-func waitForListener(t *testing.T, endpoint netip.AddrPort) {
+// waitUntilClosed is stricter than checkRefusal, which also accepts the reset of a gateway that still listens.
+func waitUntilClosed(t *testing.T, endpoint netip.AddrPort) {
 	t.Helper()
 	harness.WaitUntil(t, waitTimeout, func() error {
-		conn, err := net.DialTimeout("tcp4", endpoint.String(), waitTimeout)
+		conn, err := net.DialTimeout("tcp4", endpoint.String(), time.Second)
 		if errors.Is(err, syscall.ECONNREFUSED) {
-			return err
-		} else if err != nil {
-			t.Fatal(err)
+			return nil
+		} else if err == nil {
+			conn.Close()
 		}
-		return conn.Close()
+		return errors.Join(fmt.Errorf("%s did not refuse the connection", endpoint), err)
 	})
 }
 

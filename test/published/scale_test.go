@@ -47,7 +47,7 @@ func TestManyPortsOpenWithoutGoroutines(t *testing.T) {
 
 	// A gateway that becomes available again opens all ports.
 	c.RunOvgate("gateway", "drain", "gateway-0")
-	harness.WaitUntil(t, waitTimeout, func() error { return checkRefusal(net.Dialer{}, endpoints[0]) })
+	waitUntilClosed(t, endpoints[0])
 	c.RunOvgate("gateway", "undrain", "gateway-0")
 	harness.WaitUntil(t, waitTimeout, func() error {
 		response, err := admin.ListServices(t.Context(), &ovgatev1.ListServicesRequest{Unserved: true})
@@ -57,9 +57,7 @@ func TestManyPortsOpenWithoutGoroutines(t *testing.T) {
 		return err
 	})
 	for index := range uint16(serviceCount) {
-		endpoint := netip.AddrPortFrom(endpoints[0].Addr(), firstPort+index)
-		waitForListener(t, endpoint)
-		conn := dialEndpoint(t, endpoint)
+		conn := dialEndpoint(t, netip.AddrPortFrom(endpoints[0].Addr(), firstPort+index))
 		requireEcho(t, conn)
 		conn.Close()
 	}

@@ -316,12 +316,11 @@ func TestServerNames(t *testing.T) {
 			t.Errorf("DNS answers %v with error %v, expected an empty answer", answer, err)
 		}
 		c.RunOvgate("gateway", "drain", "gateway-0")
-		harness.WaitUntil(t, waitTimeout, func() error { return checkRefusal(net.Dialer{}, endpoint) })
+		waitUntilClosed(t, endpoint)
 		requireEcho(t, first)
 		requireEcho(t, second)
 		c.RunOvgate("gateway", "undrain", "gateway-0")
 		waitForDNSAnswer(t, c, terminated, endpoint, true)
-		waitForListener(t, endpoint)
 		third, _ := dialTLS(t, endpoint, certificate.newClientConfig(terminated.DNSName))
 		requireEcho(t, third)
 	})

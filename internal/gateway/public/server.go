@@ -268,11 +268,18 @@ func (server *Server) reviewServices(ctx context.Context, isAvailable bool) {
 			server.RequestReview()
 		}
 	} else if server.isListening {
+		// Closing many ports takes long enough for an undrain, whose report must not list them.
+		server.storePorts(nil)
 		server.listeners.closeAllPorts()
 	}
 	server.isListening = isAvailable
 	server.resetAbortedHandshakes(ctx)
-	if ports := server.listeners.getBitmap(); !bytes.Equal(server.GetPorts(), ports) {
+	server.storePorts(server.listeners.getBitmap())
+}
+
+// storePorts sets the result of GetPorts to a copy of ports.
+func (server *Server) storePorts(ports []byte) {
+	if !bytes.Equal(server.GetPorts(), ports) {
 		server.ports.Store(new(slices.Clone(ports)))
 		server.config.OnPortsChanged()
 	}
