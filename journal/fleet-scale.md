@@ -301,3 +301,10 @@ The mix of `gentrix.yaml` with 130,000 VMs, 4,000 hosts and 20,000 overlays, on 
 **One stall of 35.2 s broke P1.** It is the probe of a download of 1.6 MB/s, sent in a blackout of 744 ms that ended 1.6 s before another gateway's loss. The download caught up after 40.2 s and delivered every byte. The sample may be a round trip, whose answer waits behind the download's backlog. Its gateway machine also had the second worst stall, with 0.4 to 1.0 stolen cores and echoes of up to 225 ms. The likelier cause is the pacing of transfers on a congested gateway, which is new in this series: that machine had the fleet's highest `congestion_rate` at 60 s (330, against a median of 1), though only 37 at 140 s, and the stall ended 4.6 s after the load did. The other candidate is the guest's loss recovery. There is no capture, so neither is shown. The worst frame without a migration took 6.9 s, which was not examined.
 
 A first attempt failed and cost 50 core-hours: it allowed one minute for the startup, which takes 125 s. Probably the 253 machines that poll for the list of tenants slow the registration.
+
+## Fifth series
+
+Two questions need more than one machine, since 300,000 sessions saturate 32 cores:
+
+1. Does `gentrix.yaml` reach a stall p99 of 20 ms and a maximum of 200 ms with reattachment and transfers, also while its gateways are rebooted in turn (`gentrix-reboot.yaml`)? That needs the 32 gateway machines of the fourth series.
+2. Do 1,000,000 active sessions keep every promise through a storm and a zone's loss (`zone-loss.yaml`)? The surviving two thirds of the gateway machines must carry all of them, which takes 108 tunnels. A run of 280,000 sessions on the first question's machines rehearses it.

@@ -21,6 +21,8 @@ const (
 	controlCount = 3
 	// maxHarmlessFreeze is the longest gateway_freeze that loses no session.
 	maxHarmlessFreeze = 1500 * time.Millisecond
+	// maxTerminationTime is the time from SIGTERM to a gateway's exit for which the other nodes get capacity.
+	maxTerminationTime = 30 * time.Second
 
 	// Lower bounds of the memory that a run needs on one machine, so that a workload that cannot
 	// fit is refused before it invokes the kernel's out-of-memory killer.
@@ -148,8 +150,12 @@ func getCapacityEffectS(scheduled workload.Fault) float64 {
 		return scheduled.DurationS
 	case workload.FaultGatewayTransferDrain:
 		return cmp.Or(scheduled.DurationS, math.Inf(1))
-	// The time until a terminated gateway exits is not known.
-	case workload.FaultGatewayDrain, workload.FaultGatewayTerminate, workload.FaultGatewayRollingReboot:
+	case workload.FaultGatewayTerminate:
+		if scheduled.RestartAfterS != nil {
+			return maxTerminationTime.Seconds() + *scheduled.RestartAfterS
+		}
+		return math.Inf(1)
+	case workload.FaultGatewayDrain, workload.FaultGatewayRollingReboot:
 		return math.Inf(1)
 	case workload.FaultConnectionBurst:
 		switch lifetime := scheduled.LifetimeS; lifetime.Type {
@@ -168,7 +174,7 @@ func (r *run) startCluster(ctx context.Context) error {
 	}
 	config := cluster.Config{
 		ControlCount: controlCount, GatewayCount: r.workload.Fleet.GatewayCount, HostCount: r.workload.Fleet.HostCount,
-		Seed: uint64(r.workload.Seed), Traffic: setup,
+		ZoneCount: r.workload.Fleet.ZoneCount, Seed: uint64(r.workload.Seed), Traffic: setup,
 		Faults: cluster.Faults{Network: convertNetwork(r.workload.Network), LocationUpdates: convertLocationUpdates(r.workload.LocationUpdates)},
 	}
 	r.configurePublication(&config)

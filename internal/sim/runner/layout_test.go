@@ -28,6 +28,8 @@ func TestGatewayProcessCountLeavesRoomUnderFaults(t *testing.T) {
 		// After the drain at 37 s, two nodes accept the 1,500 sessions; the killed one is back by then.
 		{"smoke.yaml", 750, 1}, {"smoke.yaml", 749, 2},
 		{"failures.yaml", 30_000, 1}, {"failures.yaml", 19_500, 2}, {"gentrix.yaml", 19_500, 2},
+		// The gateways are terminated 15 s apart and restart after 5 s, so 13 of 16 accept the 300,000 sessions.
+		{"gentrix-reboot.yaml", 23_077, 1}, {"gentrix-reboot.yaml", 23_076, 2},
 	} {
 		if count := computeGatewayProcessCount(loadWorkload(t, test.name), test.capacity); count != test.expected {
 			t.Errorf("%s with capacity %d: got %d processes, expected %d", test.name, test.capacity, count, test.expected)

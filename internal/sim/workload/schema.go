@@ -135,6 +135,8 @@ type Fleet struct {
 	MaxVMsPerHost  int `yaml:"max_vms_per_host" required:"true"`
 	VMCount        int `yaml:"vm_count" required:"true"`
 	OverlayCount   int `yaml:"overlay_count" required:"true"`
+	// ZoneCount, unless zero, puts the node with index i of each role in the zone with index i mod ZoneCount.
+	ZoneCount int `yaml:"zone_count"`
 }
 
 // Skew makes overlays and VMs uneven.

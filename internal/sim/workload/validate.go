@@ -121,6 +121,7 @@ func (v *validator) checkFleet() {
 	v.requirePositive("fleet.vm_count", float64(fleet.VMCount))
 	v.requireRange("fleet.empty_host_count", fleet.EmptyHostCount, 0, fleet.HostCount-1)
 	v.requireRange("fleet.overlay_count", fleet.OverlayCount, 1, fleet.VMCount)
+	v.requireRange("fleet.zone_count", fleet.ZoneCount, 0, fleet.HostCount)
 	capacity := (fleet.HostCount - fleet.EmptyHostCount) * fleet.MaxVMsPerHost
 	v.requireValid(fleet.VMCount <= capacity, "fleet.vm_count", "value is %d, but the hosts that are not empty hold %d VMs", fleet.VMCount, capacity)
 	for index, slow := range v.LocationUpdates.SlowGateways {
