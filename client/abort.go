@@ -7,6 +7,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
@@ -47,7 +48,7 @@ func (conn *Conn) deliverAbort() {
 			continue
 		}
 		var found atomic.Pointer[ovgatev1.GatewayAddress]
-		denied := search.runRound(ctx, holder.incarnation, conn.listSeeds(), []uint64{conn.id}, func(_ int, gateway *ovgatev1.GatewayAddress) { found.Store(gateway) })
+		denied := search.runRound(ctx, frame.SessionQuery{Holder: model.IncarnationID(holder.incarnation)}, conn.listSeeds(), []uint64{conn.id}, func(_ int, gateway *ovgatev1.GatewayAddress) { found.Store(gateway) })
 		if gateway := found.Load(); gateway != nil {
 			isDelivered, _ = conn.attemptAbort(ctx, newCandidate(gateway))
 		}

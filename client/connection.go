@@ -77,6 +77,8 @@ type connection struct {
 	distrustedUntil time.Duration
 	// hasResult is set once the gateway has sent Reset or End, also after the session's abort.
 	hasResult bool
+	// transferCount is that of the last Witnesses frame.
+	transferCount uint64
 	// ackedOffset is the offset in the last Ack frame, and statedLimit the credit limit in the Attach frame.
 	ackedOffset, statedLimit frame.Offset
 	unsent                   *[]byte // TLS records; nil when there are none

@@ -30,6 +30,8 @@ type fakeFleet struct {
 	leg      *gatewayLeg
 	key      *[ed25519.PublicKeySize]byte
 	warnings lineWriter
+	// transferLimit, unless it is 0, is the lowest SessionQuery.TransferLimit that the first gateway has not reached.
+	transferLimit atomic.Uint64
 
 	mutex    sync.Mutex
 	verdicts map[uint64]*ovgatev1.Signed
@@ -112,6 +114,9 @@ func (gateway *fakeGateway) answerQuery(input []byte, _ net.Addr) []byte {
 		return []byte{}
 	case isVerdictQuery:
 		encoded, _ := frame.EncodeVerdictAnswer(&ovgatev1.VerdictAnswer{Incarnation: uint64(subject), Witness: gateway.incarnation, Verdict: fleet.verdicts[uint64(subject)]})
+		return frame.EncodeStreamAnswer(encoded)
+	case fleet.transferLimit.Load() != 0 && query.TransferLimit >= fleet.transferLimit.Load():
+		encoded, _ := frame.EncodeSessionAnswer(&ovgatev1.SessionAnswer{Witness: gateway.incarnation, KnowsHolder: true, IsBelowTransferLimit: true})
 		return frame.EncodeStreamAnswer(encoded)
 	}
 	answer := &ovgatev1.SessionAnswer{Witness: gateway.incarnation, KnowsHolder: true, Traces: slices.Repeat([]uint32{gateway.trace.Load()}, len(query.SessionIDs))}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -22,6 +23,8 @@ import (
 //   - no tombstone has a higher term than those of the earlier rounds.
 //
 // A gateway that passes a session on during a round either still has it when it answers, or has a new tombstone, or has exited.
+//
+// The first node ends the round, with a denial, if the holder has begun no transfer since its last Witnesses frame.
 const (
 	// seedCount is the number of nodes that one round asks for the list.
 	seedCount = 3
@@ -53,6 +56,8 @@ type searcher struct {
 type gatewayList struct {
 	digest   uint64
 	gateways []*ovgatev1.GatewayAddress
+	// isBelowTransferLimit is set instead if no session can have left the holder.
+	isBelowTransferLimit bool
 }
 
 func newCandidate(gateway *ovgatev1.GatewayAddress) *holder {
@@ -80,6 +85,7 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 			silences    []*silence
 			ids         []uint64
 		)
+		query := frame.SessionQuery{Holder: model.IncarnationID(watch.incarnation), TransferLimit: math.MaxUint64}
 		monitor.mutex.Lock()
 		startedAt, lastWitness, isRecentCrash := readClock(), watch.lastWitness, watch.hasCrashed
 		for c, silence := range watch.sessions {
@@ -88,6 +94,7 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 				isRecentCrash = isRecentCrash && !silence.wasAbsent() && !silence.isReplaced
 				connections, silences, ids = append(connections, c), append(silences, silence), append(ids, c.session.id)
 				search.recordTerm(c.session.id, c.session.holder.Load().term)
+				query.TransferLimit = min(query.TransferLimit, c.getTransferLimit(watch))
 			}
 		}
 		monitor.mutex.Unlock()
@@ -103,7 +110,7 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 			// Nothing answers there, and an empty list would wait for it until queryInterval.
 			seeds = slices.DeleteFunc(seeds, func(seed string) bool { return seed == watch.endpoint })
 		}
-		denied := search.runRound(ctx, watch.incarnation, seeds, ids, func(index int, gateway *ovgatev1.GatewayAddress) {
+		denied := search.runRound(ctx, query, seeds, ids, func(index int, gateway *ovgatev1.GatewayAddress) {
 			monitor.mutex.Lock()
 			defer monitor.mutex.Unlock()
 			silences[index].search.wasFound, silences[index].search.deniedAt = true, 0
@@ -122,6 +129,18 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 	}
 }
 
+// getTransferLimit returns the lowest number of the watched holder's transfers with which another gateway can have the session.
+func (c *connection) getTransferLimit(watch *watch) uint64 {
+	conn := c.session
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	// After a Redirect frame, the count is the previous holder's. A failover needs no transfer.
+	if conn.holder.Load().isUnconfirmed || !watch.isHolderOf(conn) || conn.failover != nil {
+		return 0
+	}
+	return c.transferCount + 1
+}
+
 // listSeeds returns the endpoints of all nodes that the session knows, in random order. A rebooted node normally has the same one.
 func (conn *Conn) listSeeds() []string {
 	conn.mutex.Lock()
@@ -137,14 +156,14 @@ func (conn *Conn) listSeeds() []string {
 }
 
 // runRound reports for each of ids whether all gateways deny it. It calls onFound, concurrently, as soon as a gateway has one.
-func (search *searcher) runRound(ctx context.Context, holder uint64, seeds []string, ids []uint64, onFound func(index int, gateway *ovgatev1.GatewayAddress)) (denied []bool) {
+func (search *searcher) runRound(ctx context.Context, query frame.SessionQuery, seeds []string, ids []uint64, onFound func(index int, gateway *ovgatev1.GatewayAddress)) (denied []bool) {
 	search.timeout = max(search.timeout, queryTimeout)
 	denied = make([]bool, len(ids))
-	query := frame.SessionQuery{Holder: model.IncarnationID(holder)}
 	if count := len(search.responders); count > 0 {
 		seeds = append([]string{search.responders[rand.N(count)]}, seeds...)
 	}
 	list := search.fetchAnyList(ctx, query, seeds)
+	query.TransferLimit = 0 // Each gateway must answer with its traces.
 	var (
 		group      sync.WaitGroup
 		mutex      sync.Mutex
@@ -208,7 +227,7 @@ func (list *gatewayList) getGateways() []*ovgatev1.GatewayAddress {
 	return list.gateways
 }
 
-// fetchAnyList returns the first list with a gateway, or else an empty one, or nil. It asks seedCount of the seeds
+// fetchAnyList returns the first list with a gateway or isBelowTransferLimit, or else an empty one, or nil. It asks seedCount of the seeds
 // at once, and a further one after each failure and each queryInterval.
 func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQuery, seeds []string) (emptyList *gatewayList) {
 	ctx, cancel := context.WithTimeout(ctx, search.timeout)
@@ -224,7 +243,7 @@ func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQue
 	for ticks := time.Tick(queryInterval); pendingCount > 0; {
 		select {
 		case list := <-results:
-			if len(list.getGateways()) > 0 {
+			if list != nil && (len(list.gateways) > 0 || list.isBelowTransferLimit) {
 				return list
 			}
 			if pendingCount--; list != nil {
@@ -246,6 +265,8 @@ func (monitor *monitor) fetchList(ctx context.Context, query frame.SessionQuery,
 	for list := (&gatewayList{}); ; query.GatewayIndex = uint16(len(list.gateways)) {
 		answer := monitor.exchangeSessionQuery(ctx, query, endpoint)
 		switch {
+		case answer.GetIsBelowTransferLimit():
+			return &gatewayList{isBelowTransferLimit: true}
 		case answer == nil, list.gateways != nil && answer.GatewayDigest != list.digest:
 			return nil
 		case len(answer.Gateways) == 0 && (answer.GatewayCount > 0 || !answer.KnowsHolder):

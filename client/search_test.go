@@ -3,9 +3,11 @@ package client
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
@@ -42,6 +44,40 @@ func TestCrashDoesNotWaitForAnUnreachableGateway(t *testing.T) {
 	fleet.leg.reset()
 	receive(t, fleet.conn.Done())
 	expectCode(t, fleet.conn.Err(), CodeGatewayLost)
+}
+
+// crashAfterTransfers ends the first gateway, which has begun transferCount transfers and has stated 7 to the session.
+func (fleet *fakeFleet) crashAfterTransfers(transferCount uint64) {
+	fleet.transferLimit.Store(transferCount + 1)
+	fleet.leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{Endpoints: []string{fleet.gateways[1].getEndpoint()}, TransferCount: 7})
+	fleet.leg.send(encodeFrame(frame.TypeData, []byte("x")))
+	_, err := fleet.conn.Read(make([]byte, 1))
+	check(fleet.t, err)
+	fleet.gateways[0].issueVerdict(false)
+	fleet.leg.reset()
+}
+
+func TestCrashWithoutANewTransferNeedsNoSearch(t *testing.T) {
+	t.Parallel()
+	fleet := newFakeFleet(t, 3)
+	var traceCount atomic.Int64
+	for _, gateway := range fleet.gateways {
+		gateway.onTrace.Store(new(func() { traceCount.Add(1) }))
+	}
+	fleet.crashAfterTransfers(7)
+	receive(t, fleet.conn.Done())
+	expectCode(t, fleet.conn.Err(), CodeGatewayLost)
+	if count := traceCount.Load(); count != 0 {
+		t.Errorf("the gateways received %d queries for the session, expected 0", count)
+	}
+}
+
+func TestCrashAfterANewTransferStartsASearch(t *testing.T) {
+	t.Parallel()
+	fleet := newFakeFleet(t, 3)
+	fleet.gateways[2].trace.Store(frame.TraceHeld)
+	fleet.crashAfterTransfers(8)
+	fleet.gateways[2].adoptSession()
 }
 
 // The destination answers before the transfer, and the source after it.

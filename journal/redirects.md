@@ -56,6 +56,21 @@ A session can move while the client asks: C denies, B passes the session to C, a
 
 After a retirement, the client waits for every gateway without a limit. After a crash it cannot: P3 gives 5 s, the verdict takes 3.1 to 4 s, and a second gateway may be unreachable. It waits 0.5 s, or 4 s if it was away, and without a limit once a gateway has reported the session. So a session is lost if its holder transferred it, crashed before the client had the Redirect, and the successor does not answer in that time.
 
+## A search for each client of a crashed gateway
+
+The search made each gateway's work follow the fleet: it got a query of 1,200 bytes from every client of any crashed one. With four gateways nobody noticed. When a zone with 10 of 30 gateways was lost, 93,000 clients each asked all the others, and the lost ones again over TCP. The last reset came after 32.6 s ([fleet-scale.md](fleet-scale.md#fifth-series)).
+
+| Option | Judgment |
+| --- | --- |
+| List only the gateways whose filter of stored addresses matches | Those filters only grow, and match everywhere after one rolling reboot. |
+| A flag for "has never transferred" | A rebalancing sets it on half of the fleet until the next restart. |
+| The time since the holder's last transfer, against the client's silence | A client that wakes up reads old bytes as new, and heartbeat datagrams say nothing about one session's connection. |
+| The holder's count of transfers, in its heartbeats and in its Witnesses frames | Chosen. It needs no clock at the client. |
+
+The holder states a count to its clients only when all those transfers have ended, and a Redirect would precede that frame on the same connection. If a witness has the same count, no other gateway can have the session, and the search ends with the first of its three queries.
+
+The objection to the flag was a missed heartbeat. So the first transfer of a series sends one at once, a witness answers only if it heard the holder within 5 s of the verdict, and a retirement always needs the whole search. What remains is a holder that begins its first transfer while it is cut off from that witness, and crashes within those 5 s, before the client has the Redirect. A holder that crashes during a drain, or with clients that have asked for failover, still causes whole searches.
+
 ## A rejecting firewall
 
 A RST and a refused connection used to end a session after two round trips. A firewall that rejects everything for a second sends the same packets.

@@ -43,6 +43,8 @@ type peerViews struct {
 	locatorHosts map[string]bool
 	// initialCAPEM has the authorities of the first refreshWitnesses. An offline client may miss a whole rotation.
 	initialCAPEM []byte
+	// settledTransferCount is the last Witnesses.TransferCount.
+	settledTransferCount uint64
 }
 
 func (views *peerViews) initialize() {
@@ -103,7 +105,13 @@ func (inc *incarnation) answerAddressQuery(host *mesh.Peer, query *ovgatev1.Addr
 // refreshWitnesses lists one incarnation for each node. The order differs between gateways and is
 // stable, so that the load spreads and the list changes only when a listed node does.
 func (inc *incarnation) refreshWitnesses() {
-	witnesses := &ovgatev1.Witnesses{VerdictCaPem: inc.peers.getVerdictCAPEM(inc.credentials), LatestRevocationUnix: inc.subscription.GetLatestRevocation()}
+	// The planner has each transfer before the count does, so the count is read first.
+	if count := inc.mesh.GetTransferCount(); inc.planner.isSettled(inc.getTime()) {
+		inc.peers.settledTransferCount = count
+	}
+	witnesses := &ovgatev1.Witnesses{
+		VerdictCaPem: inc.peers.getVerdictCAPEM(inc.credentials), LatestRevocationUnix: inc.subscription.GetLatestRevocation(), TransferCount: inc.peers.settledTransferCount,
+	}
 	for _, role := range []ovgatev1.Role{ovgatev1.Role_ROLE_GATEWAY, ovgatev1.Role_ROLE_CONTROL} {
 		peers := inc.mesh.ListPeers(role)
 		slices.SortFunc(peers, func(a, b *mesh.Peer) int { return cmp.Compare(a.Incarnation^inc.id, b.Incarnation^inc.id) })

@@ -333,6 +333,7 @@ func (next *successor) ReserveTransfer() model.IncarnationID {
 	if !next.inc.planner.reserveSuccessor(next.id) {
 		return 0
 	}
+	next.inc.mesh.CountTransfer()
 	return next.id
 }
 

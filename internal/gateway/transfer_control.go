@@ -136,6 +136,7 @@ func (inc *incarnation) startTransfers() (hasMore bool) {
 		eventLoop.StartTransfers(func(host string) (model.IncarnationID, bool) {
 			successor, isLast := inc.planner.selectSuccessor(host, inc.gate.getStatus().sessionCount, inc.getTime())
 			if successor != 0 {
+				inc.mesh.CountTransfer()
 				remainingCount--
 			}
 			isLast = isLast || remainingCount == 0

@@ -99,6 +99,13 @@ func (planner *transferPlanner) getCommitTime() time.Duration {
 	return planner.committedAt
 }
 
+// isSettled reports whether every transfer has ended, and no further one is expected.
+func (planner *transferPlanner) isSettled(now time.Duration) bool {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	return planner.pendingCount == 0 && len(planner.plans) == 0 && now-planner.committedAt >= transferGracePeriod
+}
+
 // isTransferring reports whether a session that has not moved yet may expect to.
 func (planner *transferPlanner) isTransferring(now time.Duration) bool {
 	planner.mutex.Lock()

@@ -887,7 +887,9 @@ type Heartbeat struct {
 	// The monotonic clock of the sender of a reply.
 	ClockNs uint64 `protobuf:"varint,171,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
 	// Set in a gateway's periodic heartbeat to another gateway.
-	LinkHealth    *LinkHealth `protobuf:"bytes,280,opt,name=link_health,json=linkHealth,proto3" json:"link_health,omitempty"`
+	LinkHealth *LinkHealth `protobuf:"bytes,280,opt,name=link_health,json=linkHealth,proto3" json:"link_health,omitempty"`
+	// From a gateway: the number of transfers to other incarnations that it has begun.
+	TransferCount uint64 `protobuf:"varint,435,opt,name=transfer_count,json=transferCount,proto3" json:"transfer_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,6 +971,13 @@ func (x *Heartbeat) GetLinkHealth() *LinkHealth {
 		return x.LinkHealth
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetTransferCount() uint64 {
+	if x != nil {
+		return x.TransferCount
+	}
+	return 0
 }
 
 // LinkHealth is a gateway's measurement of its own network. Package health defines the values.
@@ -3022,7 +3031,7 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
-	"\x0freply_requested\x18\x02 \x01(\bR\x0ereplyRequested\"\xb5\x02\n" +
+	"\x0freply_requested\x18\x02 \x01(\bR\x0ereplyRequested\"\xdd\x02\n" +
 	"\tHeartbeat\x12'\n" +
 	"\x0freply_requested\x18\x01 \x01(\bR\x0ereplyRequested\x12%\n" +
 	"\x0elacks_majority\x18\x02 \x01(\bR\rlacksMajority\x12\x1f\n" +
@@ -3033,7 +3042,8 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"feedStatus\x12\x1a\n" +
 	"\bclock_ns\x18\xab\x01 \x01(\x04R\aclockNs\x127\n" +
 	"\vlink_health\x18\x98\x02 \x01(\v2\x15.ovgate.v1.LinkHealthR\n" +
-	"linkHealth\"\x9d\x02\n" +
+	"linkHealth\x12&\n" +
+	"\x0etransfer_count\x18\xb3\x03 \x01(\x04R\rtransferCount\"\x9d\x02\n" +
 	"\n" +
 	"LinkHealth\x12*\n" +
 	"\x11silent_host_count\x18\x01 \x01(\rR\x0fsilentHostCount\x122\n" +

@@ -915,7 +915,9 @@ type Witnesses struct {
 	// revocation asks a broker before its next session.
 	LatestRevocationUnix int64 `protobuf:"varint,20,opt,name=latest_revocation_unix,json=latestRevocationUnix,proto3" json:"latest_revocation_unix,omitempty"`
 	// The number of endpoints, from the first on, that are gateways. A failover tries these first.
-	GatewayCount  uint32 `protobuf:"varint,245,opt,name=gateway_count,json=gatewayCount,proto3" json:"gateway_count,omitempty"`
+	GatewayCount uint32 `protobuf:"varint,245,opt,name=gateway_count,json=gatewayCount,proto3" json:"gateway_count,omitempty"`
+	// The gateway's first transfer_count transfers have ended, so none of them has moved this session.
+	TransferCount uint64 `protobuf:"varint,435,opt,name=transfer_count,json=transferCount,proto3" json:"transfer_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,6 +976,13 @@ func (x *Witnesses) GetLatestRevocationUnix() int64 {
 func (x *Witnesses) GetGatewayCount() uint32 {
 	if x != nil {
 		return x.GatewayCount
+	}
+	return 0
+}
+
+func (x *Witnesses) GetTransferCount() uint64 {
+	if x != nil {
+		return x.TransferCount
 	}
 	return 0
 }
@@ -1083,9 +1092,11 @@ type SessionAnswer struct {
 	// One frame.Trace for each session of the query.
 	Traces []uint32 `protobuf:"varint,5,rep,packed,name=traces,proto3" json:"traces,omitempty"`
 	// The node has the holder's registration or verdict, so it has not just started with an empty table.
-	KnowsHolder   bool `protobuf:"varint,6,opt,name=knows_holder,json=knowsHolder,proto3" json:"knows_holder,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KnowsHolder bool `protobuf:"varint,6,opt,name=knows_holder,json=knowsHolder,proto3" json:"knows_holder,omitempty"`
+	// The holder has begun fewer transfers than the query's limit. The answer then describes no gateways.
+	IsBelowTransferLimit bool `protobuf:"varint,435,opt,name=is_below_transfer_limit,json=isBelowTransferLimit,proto3" json:"is_below_transfer_limit,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SessionAnswer) Reset() {
@@ -1156,6 +1167,13 @@ func (x *SessionAnswer) GetTraces() []uint32 {
 func (x *SessionAnswer) GetKnowsHolder() bool {
 	if x != nil {
 		return x.KnowsHolder
+	}
+	return false
+}
+
+func (x *SessionAnswer) GetIsBelowTransferLimit() bool {
+	if x != nil {
+		return x.IsBelowTransferLimit
 	}
 	return false
 }
@@ -1292,12 +1310,13 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12*\n" +
 	"\x11client_timeout_ms\x18\x06 \x01(\rR\x0fclientTimeoutMs\x12.\n" +
 	"\x13early_data_accepted\x18\x14 \x01(\bR\x11earlyDataAccepted\x12!\n" +
-	"\fcan_reattach\x18\x15 \x01(\bR\vcanReattach\"\xab\x01\n" +
+	"\fcan_reattach\x18\x15 \x01(\bR\vcanReattach\"\xd3\x01\n" +
 	"\tWitnesses\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12$\n" +
 	"\x0everdict_ca_pem\x18\x02 \x01(\fR\fverdictCaPem\x124\n" +
 	"\x16latest_revocation_unix\x18\x14 \x01(\x03R\x14latestRevocationUnix\x12$\n" +
-	"\rgateway_count\x18\xf5\x01 \x01(\rR\fgatewayCount\"\xe9\x01\n" +
+	"\rgateway_count\x18\xf5\x01 \x01(\rR\fgatewayCount\x12&\n" +
+	"\x0etransfer_count\x18\xb3\x03 \x01(\x04R\rtransferCount\"\xe9\x01\n" +
 	"\rVerdictAnswer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12+\n" +
 	"\averdict\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\averdict\x12%\n" +
@@ -1305,14 +1324,15 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\awitness\x18\x04 \x01(\x06R\awitness\x12\x1d\n" +
 	"\n" +
 	"silence_ms\x18\x05 \x01(\rR\tsilenceMs\x12)\n" +
-	"\x10heartbeat_cookie\x18\x06 \x01(\fR\x0fheartbeatCookie\"\xe7\x01\n" +
+	"\x10heartbeat_cookie\x18\x06 \x01(\fR\x0fheartbeatCookie\"\x9f\x02\n" +
 	"\rSessionAnswer\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\x06R\awitness\x12%\n" +
 	"\x0egateway_digest\x18\x02 \x01(\x06R\rgatewayDigest\x12#\n" +
 	"\rgateway_count\x18\x03 \x01(\rR\fgatewayCount\x125\n" +
 	"\bgateways\x18\x04 \x03(\v2\x19.ovgate.v1.GatewayAddressR\bgateways\x12\x16\n" +
 	"\x06traces\x18\x05 \x03(\rR\x06traces\x12!\n" +
-	"\fknows_holder\x18\x06 \x01(\bR\vknowsHolder\"N\n" +
+	"\fknows_holder\x18\x06 \x01(\bR\vknowsHolder\x126\n" +
+	"\x17is_below_transfer_limit\x18\xb3\x03 \x01(\bR\x14isBelowTransferLimit\"N\n" +
 	"\x0eGatewayAddress\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpointB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"

@@ -134,6 +134,9 @@ func (state *suspicion) getLifetimeStart(askedAt, now, silence time.Duration) ti
 	return askedAt
 }
 
+// LacksMajority returns what the local gateway's heartbeats state for SetLacksMajority.
+func (monitor *Monitor) LacksMajority() bool { return monitor.lacksMajority }
+
 // SetLacksMajority records whether an observer's heartbeat states that it hears no majority of the hosts.
 func (monitor *Monitor) SetLacksMajority(observer model.IncarnationID, lacksMajority bool) {
 	if sender := monitor.peers[observer]; sender != nil {

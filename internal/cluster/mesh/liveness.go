@@ -10,7 +10,7 @@ import (
 )
 
 func (mesh *Mesh) newHeartbeat(replyRequested bool) *ovgatev1.MeshMessage {
-	heartbeat := &ovgatev1.Heartbeat{ReplyRequested: replyRequested, StoredAddresses: mesh.storedAddresses.Load()}
+	heartbeat := &ovgatev1.Heartbeat{ReplyRequested: replyRequested, StoredAddresses: mesh.storedAddresses.Load(), TransferCount: mesh.GetTransferCount()}
 	return &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_Heartbeat{Heartbeat: heartbeat}}
 }
 

@@ -80,6 +80,9 @@ type Mesh struct {
 	// storedAddresses is a model.AddressFilter.
 	storedAddresses atomic.Uint64
 	linkHealth      atomic.Pointer[ovgatev1.LinkHealth]
+	transferCount   atomic.Uint64
+	// transferAnnouncements limits the heartbeats of CountTransfer.
+	transferAnnouncements rate.Sometimes
 
 	identity *Identity
 	// self is the first registration. A renewal changes only its certificate.
@@ -123,10 +126,12 @@ func New(config Config) (*Mesh, error) {
 		startTime:   time.Now(),
 		helloInput:  rate.NewLimiter(helloRate, helloRate),
 		helloOutput: rate.NewLimiter(helloRate, helloRate),
-		peers:       newPeerTable(),
-		monitor:     liveness.NewMonitor(describeNode(self), rand.New(rand.NewPCG(uint64(config.Identity.Incarnation), 0)), 0),
-		verdicts:    map[model.IncarnationID]*storedVerdict{},
-		candidates:  map[netip.AddrPort]*candidate{},
+
+		transferAnnouncements: rate.Sometimes{Interval: liveness.PeerInterval},
+		peers:                 newPeerTable(),
+		monitor:               liveness.NewMonitor(describeNode(self), rand.New(rand.NewPCG(uint64(config.Identity.Incarnation), 0)), 0),
+		verdicts:              map[model.IncarnationID]*storedVerdict{},
+		candidates:            map[netip.AddrPort]*candidate{},
 	}
 	mesh.registration.Store(config.Registration)
 	return mesh, nil

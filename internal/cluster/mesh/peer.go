@@ -68,6 +68,8 @@ type Peer struct {
 	// clockOffset is a lower bound on a host's clock minus the local one, or 0 before its first answer.
 	clockOffset atomic.Int64
 	linkHealth  atomic.Pointer[receivedHealth]
+	// transferCount is guarded by the mesh's mutex.
+	transferCount receivedTransferCount
 	// getChannel derives the keys at first use: most pairs of nodes never exchange a message.
 	getChannel func() (*channel, error)
 }

@@ -14,6 +14,9 @@ import (
 // answerSessionQuery returns nil if the node cannot answer yet.
 func (mesh *Mesh) answerSessionQuery(query frame.SessionQuery) []byte {
 	answer := &ovgatev1.SessionAnswer{Witness: uint64(mesh.identity.Incarnation), KnowsHolder: query.Holder == mesh.identity.Incarnation || mesh.IsKnown(query.Holder)}
+	if answer.IsBelowTransferLimit = mesh.isBelowTransferLimit(query.Holder, query.TransferLimit); answer.IsBelowTransferLimit {
+		return encodeSessionAnswer(answer)
+	}
 	if trace := mesh.callbacks.TraceSessions; trace != nil {
 		var isReady bool
 		if answer.Traces, isReady = trace(query.SessionIDs); !isReady {
@@ -40,6 +43,11 @@ func (mesh *Mesh) answerSessionQuery(query frame.SessionQuery) []byte {
 	if len(query.SessionIDs) == 0 {
 		answer.Gateways = gateways[min(int(query.GatewayIndex), len(gateways)):]
 	}
+	return encodeSessionAnswer(answer)
+}
+
+// encodeSessionAnswer returns nil if answer is too large.
+func encodeSessionAnswer(answer *ovgatev1.SessionAnswer) []byte {
 	encoded, err := frame.EncodeSessionAnswer(answer)
 	if err != nil {
 		slog.Error("session query not answered", "error", err)

@@ -13,12 +13,12 @@ import (
 )
 
 // A session query asks a node which gateways are live, or a gateway what it has of some sessions. It travels like a
-// verdict query: sessionQueryPrefix, the holder, a 16-bit gateway index, an 8-bit count and the session IDs.
+// verdict query: sessionQueryPrefix, the holder, the transfer limit, a 16-bit gateway index, an 8-bit count and the session IDs.
 // Its answer is sessionAnswerPrefix and a SessionAnswer.
 const (
 	sessionQueryPrefix     = "OVGS\x01"
 	sessionAnswerPrefix    = "OVGT\x01"
-	sessionQueryHeaderSize = len(sessionQueryPrefix) + 8 + 2 + 1
+	sessionQueryHeaderSize = len(sessionQueryPrefix) + 8 + 8 + 2 + 1
 	// MaxQueriedSessionCount keeps a query and its answer within QuerySize.
 	MaxQueriedSessionCount = 128
 )
@@ -36,8 +36,10 @@ const (
 // SessionQuery asks for the traces of SessionIDs or, without any, for the gateways from GatewayIndex on.
 type SessionQuery struct {
 	// Holder is the last incarnation that the client knows to have had the sessions.
-	Holder       model.IncarnationID
-	GatewayIndex uint16
+	Holder model.IncarnationID
+	// TransferLimit is the lowest number of Holder's transfers with which one of the sessions can have left it.
+	TransferLimit uint64
+	GatewayIndex  uint16
 	// SessionIDs has at most MaxQueriedSessionCount elements.
 	SessionIDs []uint64
 }
@@ -45,6 +47,7 @@ type SessionQuery struct {
 // Encode returns the query for a TCP connection. A datagram needs PadQuery.
 func (query SessionQuery) Encode() []byte {
 	encoded := binary.BigEndian.AppendUint64([]byte(sessionQueryPrefix), uint64(query.Holder))
+	encoded = binary.BigEndian.AppendUint64(encoded, query.TransferLimit)
 	encoded = append(binary.BigEndian.AppendUint16(encoded, query.GatewayIndex), byte(len(query.SessionIDs)))
 	for _, id := range query.SessionIDs {
 		encoded = binary.BigEndian.AppendUint64(encoded, id)
@@ -62,7 +65,8 @@ func ParseSessionQuery(input []byte) (query SessionQuery, ok bool) {
 	if count > MaxQueriedSessionCount || len(ids) < 8*count {
 		return query, false
 	}
-	query.Holder, query.GatewayIndex = model.IncarnationID(binary.BigEndian.Uint64(header)), binary.BigEndian.Uint16(header[8:])
+	query.Holder, query.TransferLimit = model.IncarnationID(binary.BigEndian.Uint64(header)), binary.BigEndian.Uint64(header[8:])
+	query.GatewayIndex = binary.BigEndian.Uint16(header[16:])
 	for index := range count {
 		query.SessionIDs = append(query.SessionIDs, binary.BigEndian.Uint64(ids[8*index:]))
 	}

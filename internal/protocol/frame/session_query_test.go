@@ -11,7 +11,7 @@ import (
 )
 
 func TestLargestSessionQueryAndAnswersFitADatagram(t *testing.T) {
-	query := SessionQuery{Holder: 1, GatewayIndex: 2, SessionIDs: slices.Repeat([]uint64{math.MaxUint64}, MaxQueriedSessionCount)}
+	query := SessionQuery{Holder: 1, TransferLimit: 3, GatewayIndex: 2, SessionIDs: slices.Repeat([]uint64{math.MaxUint64}, MaxQueriedSessionCount)}
 	if parsed, ok := ParseSessionQuery(PadQuery(query.Encode())); !ok || !bytes.Equal(parsed.Encode(), query.Encode()) {
 		t.Errorf("the padded query parses as %+v, expected %+v", parsed, query)
 	}
