@@ -36,7 +36,7 @@ func (c *connection) confirmAbort(isSent bool) {
 func (conn *Conn) deliverAbort() {
 	ctx, cancel := context.WithTimeout(conn.client.lifetime, conn.monitor.options.ClientTimeout)
 	defer cancel()
-	search := &searcher{monitor: conn.monitor}
+	search := &searcher{monitor: conn.monitor, firstSeedCount: seedCount}
 	for backoff := time.Second; ctx.Err() == nil; backoff = min(2*backoff, maxAbortBackoff) {
 		holder := conn.holder.Load()
 		isDelivered, isAbsent := conn.attemptAbort(ctx, holder)

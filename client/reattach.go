@@ -58,6 +58,13 @@ func (c *connection) needsReplacement() bool {
 	return c.isSilent && c.session.current == c && !c.session.isEnding
 }
 
+// mayStartAttempt reports whether no attempt runs, and the backoff of the last one has ended by deadline.
+func (conn *Conn) mayStartAttempt(deadline time.Duration) bool {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	return conn.reattachment.cancel == nil && conn.reattachment.retryAt <= deadline
+}
+
 // startReattachment starts an attempt to replace c with a connection to gateway, unless one runs or is not due.
 func (c *connection) startReattachment(gateway *holder) {
 	conn := c.session

@@ -48,6 +48,8 @@ type searcher struct {
 	responders []string
 	// timeout limits each query. It doubles after an incomplete round.
 	timeout time.Duration
+	// firstSeedCount is the number of seeds that a round asks at its start. It is 1 if the first has just answered a query.
+	firstSeedCount int
 	// onAnswer, if set, is called concurrently with each gateway that answers.
 	onAnswer func(*ovgatev1.GatewayAddress)
 }
@@ -103,8 +105,9 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 		}
 		time.AfterFunc(shortSearchTimeout, watch.evidenceChanges.Notify)
 		seeds := connections[0].session.listSeeds()
+		search.firstSeedCount = seedCount
 		if roundCount++; roundCount%2 == 1 && lastWitness != "" {
-			seeds = append([]string{lastWitness}, seeds...)
+			seeds, search.firstSeedCount = append([]string{lastWitness}, seeds...), 1
 		}
 		if isRecentCrash {
 			// Nothing answers there, and an empty list would wait for it until queryInterval.
@@ -227,8 +230,8 @@ func (list *gatewayList) getGateways() []*ovgatev1.GatewayAddress {
 	return list.gateways
 }
 
-// fetchAnyList returns the first list with a gateway or isBelowTransferLimit, or else an empty one, or nil. It asks seedCount of the seeds
-// at once, and a further one after each failure and each queryInterval.
+// fetchAnyList returns the first list with a gateway or isBelowTransferLimit, or else an empty one, or nil. It asks firstSeedCount
+// of the seeds at once, a further one after each failure, and seedCount in each queryInterval.
 func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQuery, seeds []string) (emptyList *gatewayList) {
 	ctx, cancel := context.WithTimeout(ctx, search.timeout)
 	defer cancel()
@@ -239,7 +242,7 @@ func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQue
 			go func(endpoint string) { results <- search.monitor.fetchList(ctx, query, endpoint) }(seeds[0])
 		}
 	}
-	askSeeds(seedCount)
+	askSeeds(search.firstSeedCount)
 	for ticks := time.Tick(queryInterval); pendingCount > 0; {
 		select {
 		case list := <-results:
