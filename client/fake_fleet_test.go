@@ -47,6 +47,8 @@ type fakeGateway struct {
 	// onTrace, if set, runs before each answer about the session. isMute withholds the answers to session queries.
 	onTrace atomic.Pointer[func()]
 	isMute  atomic.Bool
+	// isDown withholds every answer, without a verdict.
+	isDown atomic.Bool
 }
 
 func newFakeFleet(t *testing.T, gatewayCount int) *fakeFleet {
@@ -110,7 +112,7 @@ func (gateway *fakeGateway) answerQuery(input []byte, _ net.Addr) []byte {
 	switch {
 	case !isVerdictQuery && !isSessionQuery:
 		return nil
-	case verdict != nil, isSessionQuery && gateway.isMute.Load():
+	case verdict != nil, gateway.isDown.Load(), isSessionQuery && gateway.isMute.Load():
 		return []byte{}
 	case isVerdictQuery:
 		encoded, _ := frame.EncodeVerdictAnswer(&ovgatev1.VerdictAnswer{Incarnation: uint64(subject), Witness: gateway.incarnation, Verdict: fleet.verdicts[uint64(subject)]})

@@ -24,7 +24,8 @@ import (
 //
 // A gateway that passes a session on during a round either still has it when it answers, or has a new tombstone, or has exited.
 //
-// The first node ends the round, with a denial, if the holder has begun no transfer since its last Witnesses frame.
+// The first node ends the round, with a denial, if the holder has begun no transfer since its last Witnesses frame,
+// unless silence.needsFullSearch holds.
 const (
 	// seedCount is the number of nodes that one round asks for the list.
 	seedCount = 3
@@ -94,7 +95,7 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 				isRecentCrash = isRecentCrash && !silence.wasAbsent() && !silence.isReplaced
 				connections, silences, ids = append(connections, c), append(silences, silence), append(ids, c.session.id)
 				search.recordTerm(c.session.id, c.session.holder.Load().term)
-				query.TransferLimit = min(query.TransferLimit, c.getTransferLimit(watch))
+				query.TransferLimit = min(query.TransferLimit, c.getTransferLimit(watch, silence))
 			}
 		}
 		monitor.mutex.Unlock()
@@ -129,13 +130,14 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 	}
 }
 
-// getTransferLimit returns the lowest number of the watched holder's transfers with which another gateway can have the session.
-func (c *connection) getTransferLimit(watch *watch) uint64 {
+// getTransferLimit returns the lowest number of the watched holder's transfers with which another gateway can have the session,
+// or 0 for a full search. It requires the monitor's mutex.
+func (c *connection) getTransferLimit(watch *watch, silence *silence) uint64 {
 	conn := c.session
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
 	// After a Redirect frame, the count is the previous holder's. A failover needs no transfer.
-	if conn.holder.Load().isUnconfirmed || !watch.isHolderOf(conn) || conn.failover != nil {
+	if conn.holder.Load().isUnconfirmed || !watch.isHolderOf(conn) || conn.failover != nil || silence.needsFullSearch(watch.hasCrashed) {
 		return 0
 	}
 	return c.transferCount + 1

@@ -46,15 +46,13 @@ func TestCrashDoesNotWaitForAnUnreachableGateway(t *testing.T) {
 	expectCode(t, fleet.conn.Err(), CodeGatewayLost)
 }
 
-// crashAfterTransfers ends the first gateway, which has begun transferCount transfers and has stated 7 to the session.
-func (fleet *fakeFleet) crashAfterTransfers(transferCount uint64) {
+// setTransferCount gives the witnesses transferCount for the first gateway, which states 7 to the session.
+func (fleet *fakeFleet) setTransferCount(transferCount uint64) {
 	fleet.transferLimit.Store(transferCount + 1)
 	fleet.leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{Endpoints: []string{fleet.gateways[1].getEndpoint()}, TransferCount: 7})
 	fleet.leg.send(encodeFrame(frame.TypeData, []byte("x")))
 	_, err := fleet.conn.Read(make([]byte, 1))
 	check(fleet.t, err)
-	fleet.gateways[0].issueVerdict(false)
-	fleet.leg.reset()
 }
 
 func TestCrashWithoutANewTransferNeedsNoSearch(t *testing.T) {
@@ -64,7 +62,9 @@ func TestCrashWithoutANewTransferNeedsNoSearch(t *testing.T) {
 	for _, gateway := range fleet.gateways {
 		gateway.onTrace.Store(new(func() { traceCount.Add(1) }))
 	}
-	fleet.crashAfterTransfers(7)
+	fleet.setTransferCount(7)
+	fleet.gateways[0].issueVerdict(false)
+	fleet.leg.reset()
 	receive(t, fleet.conn.Done())
 	expectCode(t, fleet.conn.Err(), CodeGatewayLost)
 	if count := traceCount.Load(); count != 0 {
@@ -72,12 +72,47 @@ func TestCrashWithoutANewTransferNeedsNoSearch(t *testing.T) {
 	}
 }
 
-func TestCrashAfterANewTransferStartsASearch(t *testing.T) {
+// A verdict would limit the search to shortSearchTimeout, which a busy machine can exceed.
+func TestSilenceAfterANewTransferStartsASearch(t *testing.T) {
 	t.Parallel()
 	fleet := newFakeFleet(t, 3)
 	fleet.gateways[2].trace.Store(frame.TraceHeld)
-	fleet.crashAfterTransfers(8)
+	fleet.setTransferCount(8)
+	fleet.gateways[0].isDown.Store(true)
+	fleet.leg.reset()
 	fleet.gateways[2].adoptSession()
+}
+
+func TestRetirementStartsASearchDespiteAStaleTransferCount(t *testing.T) {
+	t.Parallel()
+	fleet := newFakeFleet(t, 3)
+	fleet.transferLimit.Store(1)
+	fleet.gateways[2].trace.Store(frame.TraceHeld)
+	fleet.gateways[0].issueVerdict(true)
+	fleet.leg.reset()
+	fleet.gateways[2].adoptSession()
+}
+
+func TestTransferLimitIsZeroIfARedirectMayBeMissing(t *testing.T) {
+	const heardAt = time.Minute
+	c := &connection{session: &Conn{}, transferCount: 7}
+	c.session.holder.Store(&holder{incarnation: 1})
+	for name, test := range map[string]struct {
+		silence    silence
+		hasCrashed bool
+		expected   uint64
+	}{
+		"silence":                   {silence{heardAt: heardAt}, false, 8},
+		"crash":                     {silence{heardAt: heardAt, lostAt: heardAt + 4*time.Second}, true, 8},
+		"refusal without a verdict": {silence{heardAt: heardAt, lostAt: heardAt, isRefusedAfterReset: true}, false, 0},
+		"absence":                   {silence{heardAt: heardAt, lostAt: heardAt + minAbsence}, true, 0},
+		"route change":              {silence{cause: causeRouteChange}, true, 0},
+		"reported by a gateway":     {silence{search: searchState{wasFound: true}}, true, 0},
+	} {
+		if limit := c.getTransferLimit(&watch{holder: holder{incarnation: 1}, hasCrashed: test.hasCrashed}, &test.silence); limit != test.expected {
+			t.Errorf("%s: the limit is %d, expected %d", name, limit, test.expected)
+		}
+	}
 }
 
 // The destination answers before the transfer, and the source after it.

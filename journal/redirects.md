@@ -69,7 +69,14 @@ The search made each gateway's work follow the fleet: it got a query of 1,200 by
 
 The holder states a count to its clients only when all those transfers have ended, and a Redirect would precede that frame on the same connection. If a witness has the same count, no other gateway can have the session, and the search ends with the first of its three queries.
 
-The objection to the flag was a missed heartbeat. So the first transfer of a series sends one at once, a witness answers only if it heard the holder within 5 s of the verdict, and a retirement always needs the whole search. What remains is a holder that begins its first transfer while it is cut off from that witness, and crashes within those 5 s, before the client has the Redirect. A holder that crashes during a drain, or with clients that have asked for failover, still causes whole searches.
+The objection to the flag was a missed heartbeat. So the first transfer of a series sends one at once, and a witness answers only if it heard the holder within 5 s of the verdict. The first version relied on that alone, and lost sessions in two scenarios on separate processes:
+
+| Fault | Result | Cause | Fix |
+| --- | --- | --- | --- |
+| One gateway is cut off. The holder gets SIGTERM while the clients' network is down, and exits within 150 ms. | 32 of 96 sessions lost, in 11 of 12 runs; none in 12 runs with the fix | That witness had no verdict, and a count less than 5 s old. Its denial counted both after the retirement and after a refused connection. | The client accepts such a denial only with the verdict on a crash, and not if it was away. |
+| A control node is frozen with a full socket buffer. The holder transfers its sessions and is killed. | A wrong answer in both runs, and 3 of 12 sessions lost in one; neither in 3 runs with the fix | The node read old heartbeats as new, and kept that count with the verdict. | After 2 s without a heartbeat, a count is valid only once heartbeats have arrived for 1 s. |
+
+What remains is a holder that begins its first transfer while it is cut off from that witness, and crashes within 2 s of the cut, before a client that was not away has the Redirect. Whole searches still follow a crash during a drain, clients that have asked for failover, and a killed process whose kernel refuses connections. The last costs each gateway one query for each client of that process.
 
 ## A rejecting firewall
 

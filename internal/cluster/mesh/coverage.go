@@ -49,7 +49,7 @@ func (mesh *Mesh) handleHeartbeat(sender *Peer, source netip.AddrPort, port live
 	mesh.mutex.Lock()
 	mesh.monitor.SetLacksMajority(sender.Incarnation, heartbeat.LacksMajority)
 	now := mesh.getTime()
-	sender.transferCount = receivedTransferCount{max(sender.transferCount.count, heartbeat.TransferCount), now}
+	sender.transferCount.recordHeartbeat(heartbeat.TransferCount, now)
 	wasAnswering := mesh.monitor.IsAnswering(sender.Incarnation, now)
 	actions := mesh.monitor.RecordHeartbeatAnswer(sender.Incarnation, port, heartbeat.CheckIndex, now)
 	isAnswering := mesh.monitor.IsAnswering(sender.Incarnation, now)

@@ -11,13 +11,27 @@ import (
 // A gateway's heartbeats count its transfers. So after its crash, one witness can tell a client that no
 // other gateway has its session (journal/redirects.md).
 
-// maxTransferCountAge limits the time from a gateway's last heartbeat to its verdict. A witness that has lost it earlier may have missed transfers.
-const maxTransferCountAge = liveness.SilenceThreshold + 2*time.Second
+const (
+	// maxTransferCountAge limits the time from a gateway's last heartbeat to its verdict. A witness that has lost it earlier may have missed transfers.
+	maxTransferCountAge = liveness.SilenceThreshold + 2*time.Second
+	// A node that was frozen reads old heartbeats from its socket, which may have dropped the later ones. So after
+	// maxHeartbeatGap without any, a count is valid only once they have arrived for minHeartbeatSeriesDuration.
+	maxHeartbeatGap            = 2 * time.Second
+	minHeartbeatSeriesDuration = time.Second
+)
 
-// receivedTransferCount is the highest count in a gateway's heartbeats, and the time of the last one, or 0.
+// receivedTransferCount is the highest count in a gateway's heartbeats.
 type receivedTransferCount struct {
-	count      uint64
-	receivedAt time.Duration
+	count uint64
+	// receivedAt is the time of the last heartbeat, and seriesStartedAt that of the first since the last maxHeartbeatGap.
+	receivedAt, seriesStartedAt time.Duration
+}
+
+func (received *receivedTransferCount) recordHeartbeat(count uint64, now time.Duration) {
+	if received.receivedAt == 0 || now-received.receivedAt > maxHeartbeatGap {
+		received.seriesStartedAt = now
+	}
+	received.count, received.receivedAt = max(received.count, count), now
 }
 
 // CountTransfer precedes each transfer to another incarnation. The first of a series does not wait for the next heartbeat.
@@ -53,5 +67,5 @@ func (mesh *Mesh) isBelowTransferLimit(id model.IncarnationID, limit uint64) boo
 		return false
 	}
 	received := gateway.transferCount
-	return received.receivedAt != 0 && endTime-received.receivedAt <= maxTransferCountAge && received.count < limit
+	return received.receivedAt-received.seriesStartedAt >= minHeartbeatSeriesDuration && endTime-received.receivedAt <= maxTransferCountAge && received.count < limit
 }

@@ -11,7 +11,7 @@ import (
 func TestWitnessStatesWhetherAGatewayHasTransferred(t *testing.T) {
 	for name, test := range map[string]struct {
 		limit                                uint64
-		silence, verdictAge                  time.Duration
+		freeze, silence, verdictAge          time.Duration
 		hasVerdict, isRetirement, isExpected bool
 	}{
 		"live":                   {limit: 2, isExpected: true},
@@ -21,6 +21,7 @@ func TestWitnessStatesWhetherAGatewayHasTransferred(t *testing.T) {
 		"crash an hour ago":      {limit: 2, hasVerdict: true, verdictAge: time.Hour, isExpected: true},
 		"crash at the limit":     {limit: 1, hasVerdict: true},
 		"unheard before a crash": {limit: 2, silence: time.Minute, hasVerdict: true},
+		"backlog after a freeze": {limit: 2, freeze: time.Minute, hasVerdict: true},
 		"retirement":             {limit: 2, hasVerdict: true, isRetirement: true},
 	} {
 		network := newTestNetwork(t)
@@ -31,6 +32,9 @@ func TestWitnessStatesWhetherAGatewayHasTransferred(t *testing.T) {
 		if witness.isBelowTransferLimit(query.Holder+1, query.TransferLimit) {
 			t.Errorf("%s: the witness states a count for an unknown incarnation", name)
 		}
+		holder.Send(holder.GetPeer(witness.identity.Incarnation), holder.newHeartbeat(false))
+		network.deliverAll()
+		witness.startTime = witness.startTime.Add(-minHeartbeatSeriesDuration - test.freeze)
 		holder.CountTransfer()
 		network.deliverAll()
 		witness.startTime = witness.startTime.Add(-test.silence)
