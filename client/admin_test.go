@@ -18,10 +18,12 @@ func (broker *fakeBroker) CheckHostReboot(_ context.Context, request *ovgatev1.C
 }
 
 func TestLostRebootCheckIsRepeatedAtAnotherBroker(t *testing.T) {
-	cluster := newFakeCluster(t)
-	client := cluster.newClient(Options{}, cluster.broker.address, cluster.startBroker(nil).address)
-	first := client.brokers.brokers[0]
-	first.trustedUntil.Store(int64(readClock() + time.Hour))
-	_, err := client.Admin().CheckHostReboot(t.Context(), &ovgatev1.CheckHostRebootRequest{Name: first.address})
-	check(t, err)
+	runInBubble(t, func(t *testing.T) {
+		cluster := newFakeCluster(t)
+		client := cluster.newClient(Options{}, cluster.broker.address, cluster.startBroker(nil).address)
+		first := client.brokers.brokers[0]
+		first.trustedUntil.Store(int64(readClock() + time.Hour))
+		_, err := client.Admin().CheckHostReboot(t.Context(), &ovgatev1.CheckHostRebootRequest{Name: first.address})
+		check(t, err)
+	})
 }

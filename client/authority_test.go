@@ -12,8 +12,7 @@ import (
 func TestVerdictOfAMissedCANeedsASignedReplacement(t *testing.T) {
 	t.Parallel()
 	for _, signerName := range []string{"control", "removed control", "successor"} {
-		t.Run(signerName, func(t *testing.T) {
-			t.Parallel()
+		runSubtestInBubble(t, signerName, func(t *testing.T) {
 			cluster, successor, witness := newFakeCluster(t), newFakeCluster(t), startWitness(t)
 			signer := cluster.control
 			if signerName == "successor" {

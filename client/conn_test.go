@@ -71,7 +71,7 @@ func TestBothDirectionsWithHalfClose(t *testing.T) {
 }
 
 func TestGreetingSharesRecordWithOpened(t *testing.T) {
-	cluster := newFakeCluster(t)
+	cluster := newSocketCluster(t)
 	results := cluster.startDial(t.Context(), cluster.newClient(Options{}))
 	opened, err := frame.AppendMessage(nil, frame.TypeOpened, &ovgatev1.Opened{SessionId: 0xabc, VmId: []byte{1, 2}})
 	check(t, err)
@@ -88,7 +88,7 @@ func TestGreetingSharesRecordWithOpened(t *testing.T) {
 }
 
 func TestFrameSplitIntoOneByteRecords(t *testing.T) {
-	conn, leg := openSession(t)
+	conn, leg := openSocketSession(t)
 	for _, value := range encodeFrame(frame.TypeData, []byte("abc")) {
 		leg.send([]byte{value})
 	}
@@ -115,7 +115,7 @@ func TestEndWithoutFinIsNeverEOF(t *testing.T) {
 		}, CodeConnectionReset},
 	} {
 		t.Run(name, func(t *testing.T) {
-			conn, leg := openSession(t)
+			conn, leg := openSocketSession(t)
 			test.end(leg)
 			receive(t, conn.Done())
 			_, err := io.ReadAll(conn)
@@ -128,7 +128,7 @@ func TestEndWithoutFinIsNeverEOF(t *testing.T) {
 }
 
 func TestSlowReaderLearnsOfResetBeforeBufferedData(t *testing.T) {
-	conn, leg := openSession(t)
+	conn, leg := openSocketSession(t)
 	leg.send(encodeFrame(frame.TypeData, make([]byte, frame.InitialCredit)))
 	leg.sendMessage(frame.TypeReset, &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_HOST_TIMEOUT})
 	receive(t, conn.Done())
@@ -139,7 +139,7 @@ func TestSlowReaderLearnsOfResetBeforeBufferedData(t *testing.T) {
 
 func TestLateReaderGetsTheBytesBeforeAGuestsReset(t *testing.T) {
 	for reason, expected := range map[string]string{"the guest reset the connection": "last message", "deleted by an administrator": ""} {
-		conn, leg := openSession(t)
+		conn, leg := openSocketSession(t)
 		leg.send(encodeFrame(frame.TypeData, []byte("last message")))
 		leg.sendMessage(frame.TypeReset, &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET, Message: reason})
 		receive(t, conn.Done())
@@ -153,7 +153,7 @@ func TestLateReaderGetsTheBytesBeforeAGuestsReset(t *testing.T) {
 }
 
 func TestCompleteStreamSurvivesLaterReset(t *testing.T) {
-	conn, leg := openSession(t)
+	conn, leg := openSocketSession(t)
 	leg.send(append(encodeFrame(frame.TypeData, []byte("all")), encodeFrame(frame.TypeFin, nil)...))
 	leg.sendMessage(frame.TypeReset, &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET})
 	receive(t, conn.Done())
@@ -176,7 +176,7 @@ func (leg *gatewayLeg) readUpload() (data []byte, maxFrameSize int) {
 }
 
 func TestWriteStopsAtCreditWithSmallRecords(t *testing.T) {
-	conn, leg := openSession(t)
+	conn, leg := openSocketSession(t)
 	results := make(chan int)
 	go func() {
 		count, _ := conn.Write(make([]byte, 2*frame.InitialCredit))
@@ -194,7 +194,7 @@ func TestWriteStopsAtCreditWithSmallRecords(t *testing.T) {
 }
 
 func TestWriteTimeoutOnFullSocketLosesNothing(t *testing.T) {
-	conn, leg := openSession(t)
+	conn, leg := openSocketSession(t)
 	data := generateBytes(32<<20, 1)
 	leg.send(frame.AppendCredit(nil, len(data)))
 	total := 0
@@ -224,7 +224,7 @@ func TestWriteTimeoutOnFullSocketLosesNothing(t *testing.T) {
 }
 
 func TestCloseWaitsForTheGateway(t *testing.T) {
-	conn, leg := openSession(t)
+	conn, leg := openSocketSession(t)
 	_, err := conn.Write([]byte("last words"))
 	check(t, err)
 	results := make(chan error, 1)
@@ -245,7 +245,7 @@ func TestCloseWaitsForTheGateway(t *testing.T) {
 
 // A proxy closes its client's connection in order, also when the gateway has crashed.
 func TestCloseFailsAfterAnUnauthenticatedEOF(t *testing.T) {
-	conn, leg := openSession(t)
+	conn, leg := openSocketSession(t)
 	results := make(chan error, 1)
 	go func() { results <- conn.Close() }()
 	_, err := io.ReadAll(leg)
@@ -254,7 +254,7 @@ func TestCloseFailsAfterAnUnauthenticatedEOF(t *testing.T) {
 }
 
 func TestAbortResetsTheSocket(t *testing.T) {
-	conn, leg := openSession(t)
+	conn, leg := openSocketSession(t)
 	conn.Abort()
 	if _, err := leg.readFrame(); err == nil || errors.Is(err, io.EOF) {
 		t.Fatalf("the gateway read error %v, expected a TCP reset", err)
@@ -266,7 +266,7 @@ func TestAbortResetsTheSocket(t *testing.T) {
 
 // Abort interrupts a Write before it ends the session.
 func TestCloseWriteDuringAbortSendsNoFin(t *testing.T) {
-	conn, _ := openSession(t)
+	conn, _ := openSocketSession(t)
 	conn.markClosed()
 	if err := conn.CloseWrite(); !errors.Is(err, net.ErrClosed) || conn.upload.HasSentFin() {
 		t.Errorf("CloseWrite returned %v and sent Fin: %t, expected net.ErrClosed and no Fin", err, conn.upload.HasSentFin())
@@ -274,7 +274,7 @@ func TestCloseWriteDuringAbortSendsNoFin(t *testing.T) {
 }
 
 func TestFullWindowLeavesRoomForTheRemainder(t *testing.T) {
-	conn, _ := openSession(t)
+	conn, _ := openSocketSession(t)
 	for range 100 {
 		conn.mutex.Lock()
 		size := conn.download.Window.Size() / 4
@@ -289,7 +289,7 @@ func TestFullWindowLeavesRoomForTheRemainder(t *testing.T) {
 }
 
 func TestReadFromReportsAWrappedEOF(t *testing.T) {
-	conn, _ := openSession(t)
+	conn, _ := openSocketSession(t)
 	truncation := &net.OpError{Op: "read", Err: io.EOF}
 	if _, err := conn.ReadFrom(iotest.ErrReader(truncation)); !errors.Is(err, truncation) {
 		t.Errorf("ReadFrom returned %v, expected %v", err, truncation)

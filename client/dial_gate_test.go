@@ -15,7 +15,7 @@ import (
 func TestConcurrentDialsLeaveTheRunQueueShort(t *testing.T) {
 	const dialCount, connectCost = 200, 2 * time.Millisecond
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	cluster := newFakeCluster(t)
+	cluster := newSocketCluster(t)
 	var connectCount atomic.Int32
 	client := cluster.newClient(Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address != cluster.offer.Endpoint {
@@ -44,11 +44,13 @@ func TestConcurrentDialsLeaveTheRunQueueShort(t *testing.T) {
 }
 
 func TestWaitForATurnDoesNotCountTowardTheConnectTimeout(t *testing.T) {
-	const connectTimeout = time.Second
-	cluster := newFakeCluster(t)
-	client := cluster.newClient(Options{ConnectTimeout: connectTimeout}, cluster.broker.address)
-	client.dials.attemptCount.Store(maxUngatedDialCount)
-	client.dials.turn <- struct{}{}
-	time.AfterFunc(connectTimeout+100*time.Millisecond, func() { <-client.dials.turn })
-	cluster.openSession(client)
+	runInBubble(t, func(t *testing.T) {
+		const connectTimeout = time.Second
+		cluster := newFakeCluster(t)
+		client := cluster.newClient(Options{ConnectTimeout: connectTimeout}, cluster.broker.address)
+		client.dials.attemptCount.Store(maxUngatedDialCount)
+		client.dials.turn <- struct{}{}
+		time.AfterFunc(connectTimeout+100*time.Millisecond, func() { <-client.dials.turn })
+		cluster.openSession(client)
+	})
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -34,8 +33,6 @@ func TestDialOutlastsGatewayFailuresInTurn(t *testing.T) {
 	t.Parallel()
 	const connectLatency, ms = 1200 * time.Millisecond, time.Millisecond
 	reset := (*gatewayLeg).reset
-	var group sync.WaitGroup
-	defer group.Wait()
 	for name, test := range map[string]struct {
 		isFirstOfferFrozen bool
 		failures           []gatewayFailure
@@ -47,79 +44,80 @@ func TestDialOutlastsGatewayFailuresInTurn(t *testing.T) {
 		"frozen offer and silence":        {true, []gatewayFailure{{0, 0, waitForClientReset}}},
 		"three freezes":                   {false, slices.Repeat([]gatewayFailure{{0, 3100 * ms, reset}}, 3)},
 	} {
-		// The subtests only wait, so they run together whatever the value of -parallel.
-		group.Go(func() {
-			t.Run(name, func(t *testing.T) {
-				cluster := newFakeCluster(t)
-				first := cluster.offer
-				if test.isFirstOfferFrozen {
-					first = &ovgatev1.Offer{Endpoint: listenLoopback(t).Addr().String()}
-				}
-				cluster.broker.tickets.Offers = []*ovgatev1.Offer{first, cluster.offer, cluster.offer}
-				client := cluster.newClient(Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-					if network == "tcp" && address != cluster.broker.address {
-						select {
-						case <-time.After(connectLatency):
-						case <-ctx.Done():
-						}
+		runSubtestInBubble(t, name, func(t *testing.T) {
+			cluster := newFakeCluster(t)
+			first := cluster.offer
+			if test.isFirstOfferFrozen {
+				first = &ovgatev1.Offer{Endpoint: listenFake(t, "tcp").Addr().String()}
+			}
+			cluster.broker.tickets.Offers = []*ovgatev1.Offer{first, cluster.offer, cluster.offer}
+			client := cluster.newClient(Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				if network == "tcp" && address != cluster.broker.address {
+					select {
+					case <-time.After(connectLatency):
+					case <-ctx.Done():
 					}
-					return (&net.Dialer{}).DialContext(ctx, network, address)
-				}})
-				client.gatewayLatency.nanoseconds.Store(int64(connectLatency))
-				results := cluster.startDial(t.Context(), client)
-				for _, failure := range test.failures {
-					leg := cluster.acceptTicket()
-					for start := time.Now(); time.Since(start) < failure.pausedFor; time.Sleep(250 * ms) {
-						leg.send(encodeFrame(frame.TypePaused, nil))
-					}
-					time.Sleep(failure.silentFor)
-					failure.end(leg)
 				}
-				cluster.finishDial(results)
-			})
+				return dialFake(ctx, network, address)
+			}})
+			client.gatewayLatency.nanoseconds.Store(int64(connectLatency))
+			results := cluster.startDial(t.Context(), client)
+			for _, failure := range test.failures {
+				leg := cluster.acceptTicket()
+				for start := time.Now(); time.Since(start) < failure.pausedFor; time.Sleep(250 * ms) {
+					leg.send(encodeFrame(frame.TypePaused, nil))
+				}
+				time.Sleep(failure.silentFor)
+				failure.end(leg)
+			}
+			cluster.finishDial(results)
 		})
 	}
 }
 
-// This test is not parallel: the simultaneous handshakes of the others can use up its timeout.
 func TestConnectTimeoutRestartsAreLimited(t *testing.T) {
-	const connectTimeout = 2 * time.Second
-	cluster := newFakeCluster(t)
-	results := cluster.startDial(t.Context(), cluster.newClient(Options{ConnectTimeout: connectTimeout}))
-	for range maxRestartCount + 1 {
-		leg := cluster.acceptTicket()
-		time.Sleep(connectTimeout)
-		leg.reset()
-	}
-	expectCode(t, receive(t, results).err, CodeIngressUnavailable)
+	runInBubble(t, func(t *testing.T) {
+		const connectTimeout = 2 * time.Second
+		cluster := newFakeCluster(t)
+		results := cluster.startDial(t.Context(), cluster.newClient(Options{ConnectTimeout: connectTimeout}))
+		for range maxRestartCount + 1 {
+			leg := cluster.acceptTicket()
+			time.Sleep(connectTimeout)
+			leg.reset()
+		}
+		expectCode(t, receive(t, results).err, CodeIngressUnavailable)
+	})
 }
 
 func TestDialRequestsNewOffersIfTheRemainingOnesAreSilent(t *testing.T) {
-	t.Parallel()
-	cluster := newFakeCluster(t)
-	client := cluster.newClient(Options{ConnectTimeout: attemptTimeout})
-	cluster.broker.tickets.Offers = []*ovgatev1.Offer{cluster.offer, {Endpoint: listenLoopback(t).Addr().String()}}
-	// The broker's handshake must not count as its latency.
-	cluster.openSession(client)
-	results := cluster.startDial(t.Context(), client)
-	refuseTicket(cluster.acceptTicket())
-	cluster.finishDial(results)
+	runInBubble(t, func(t *testing.T) {
+		cluster := newFakeCluster(t)
+		client := cluster.newClient(Options{ConnectTimeout: attemptTimeout})
+		cluster.broker.tickets.Offers = []*ovgatev1.Offer{cluster.offer, {Endpoint: listenFake(t, "tcp").Addr().String()}}
+		// The broker's handshake must not count as its latency.
+		cluster.openSession(client)
+		results := cluster.startDial(t.Context(), client)
+		refuseTicket(cluster.acceptTicket())
+		cluster.finishDial(results)
+	})
 }
 
 func TestRefusalWithRetryDelayIsNotSentToOtherBrokers(t *testing.T) {
-	cluster := newFakeCluster(t)
-	refusal := newRefusal(connect.CodeUnavailable, "overloaded")
-	detail, err := connect.NewErrorDetail(&ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, RetryAfterMs: 500})
-	check(t, err)
-	refusal.AddDetail(detail)
-	client := cluster.newClient(Options{}, cluster.startBroker(refusal).address, cluster.broker.address)
-	client.brokers.brokers[1].recordFailure()
-	client.brokers.latency.nanoseconds.Store(int64(maxHedgeDelay))
-	_, err = client.DialOnce(t.Context(), testTarget)
-	expectCode(t, err, CodeIngressUnavailable)
-	if count := cluster.broker.connectionCount.Load(); count != 0 {
-		t.Fatalf("the second broker had %d connections, expected 0", count)
-	}
+	runInBubble(t, func(t *testing.T) {
+		cluster := newFakeCluster(t)
+		refusal := newRefusal(connect.CodeUnavailable, "overloaded")
+		detail, err := connect.NewErrorDetail(&ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, RetryAfterMs: 500})
+		check(t, err)
+		refusal.AddDetail(detail)
+		client := cluster.newClient(Options{}, cluster.startBroker(refusal).address, cluster.broker.address)
+		client.brokers.brokers[1].recordFailure()
+		client.brokers.latency.nanoseconds.Store(int64(maxHedgeDelay))
+		_, err = client.DialOnce(t.Context(), testTarget)
+		expectCode(t, err, CodeIngressUnavailable)
+		if count := cluster.broker.connectionCount.Load(); count != 0 {
+			t.Fatalf("the second broker had %d connections, expected 0", count)
+		}
+	})
 }
 
 // cancellingContext has an error from isCancelled on, and has not yet told anyone. A real context is
@@ -137,15 +135,16 @@ func (ctx *cancellingContext) Err() error {
 }
 
 func TestCancellationAtTheAttemptsDeadlineResetsTheSession(t *testing.T) {
-	t.Parallel()
-	cluster, ctx := newFakeCluster(t), &cancellingContext{Context: context.Background()}
-	results := cluster.startDial(ctx, cluster.newClient(Options{}))
-	leg := cluster.acceptTicket()
-	ctx.isCancelled.Store(true)
-	if err := receive(t, results).err; !errors.Is(err, context.Canceled) {
-		t.Fatalf("got error %v, expected the cancellation", err)
-	}
-	if _, err := io.ReadAll(leg); err == nil {
-		t.Fatal("the gateway read EOF, expected a reset")
-	}
+	runInBubble(t, func(t *testing.T) {
+		cluster, ctx := newFakeCluster(t), &cancellingContext{Context: context.Background()}
+		results := cluster.startDial(ctx, cluster.newClient(Options{}))
+		leg := cluster.acceptTicket()
+		ctx.isCancelled.Store(true)
+		if err := receive(t, results).err; !errors.Is(err, context.Canceled) {
+			t.Fatalf("got error %v, expected the cancellation", err)
+		}
+		if _, err := io.ReadAll(leg); err == nil {
+			t.Fatal("the gateway read EOF, expected a reset")
+		}
+	})
 }

@@ -74,7 +74,7 @@ func newFakeFleet(t *testing.T, gatewayCount int) *fakeFleet {
 func (fleet *fakeFleet) startFakeGateway(name string, incarnation uint64) *fakeGateway {
 	gateway := &fakeGateway{fleet: fleet, name: name, incarnation: incarnation, legs: make(chan *gatewayLeg, 64)}
 	config := fleet.issue(ovgatev1.Role_ROLE_GATEWAY, name).NewServerTLS(frame.ALPN)
-	gateway.listener = admission.New(admission.Config{AnswerPlaintext: gateway.answerQuery}, config).Listen(listenLoopback(fleet.t))
+	gateway.listener = admission.New(admission.Config{AnswerPlaintext: gateway.answerQuery}, config).Listen(fleet.listen())
 	fleet.t.Cleanup(func() { gateway.listener.Close() })
 	go func() {
 		for {
@@ -128,7 +128,7 @@ func (gateway *fakeGateway) answerQuery(input []byte, _ net.Addr) []byte {
 	return frame.EncodeStreamAnswer(encoded)
 }
 
-// issueVerdict keeps the gateway's port, which another test could otherwise take, but ends its answers.
+// issueVerdict keeps the gateway's listener, but ends its answers.
 func (gateway *fakeGateway) issueVerdict(isRetired bool) {
 	fleet := gateway.fleet
 	signed, err := fleet.control.Sign(&ovgatev1.Verdict{Incarnation: gateway.incarnation, Retired: isRetired})

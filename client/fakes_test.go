@@ -56,11 +56,11 @@ func receive[Value any](t testing.TB, channel <-chan Value) (value Value) {
 	return value
 }
 
-func listenLoopback(t testing.TB) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	t.Cleanup(func() { listener.Close() })
-	return listener
+// newServer returns an HTTP server that has not started.
+func newServer(t testing.TB, listener net.Listener, handler http.Handler) *httptest.Server {
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler, ErrorLog: log.New(io.Discard, "", 0)}}
+	t.Cleanup(server.Close)
+	return server
 }
 
 // fakeCluster is one broker and one gateway whose side of each session the test scripts.
@@ -71,9 +71,16 @@ type fakeCluster struct {
 	broker           *fakeBroker
 	offer            *ovgatev1.Offer
 	legs             chan *gatewayLeg
+	usesSockets      bool
 }
 
-func newFakeCluster(t testing.TB) *fakeCluster {
+// newFakeCluster uses the fake network.
+func newFakeCluster(t testing.TB) *fakeCluster { return startCluster(t, false) }
+
+// newSocketCluster uses loopback sockets, for tests of the kernel's buffers, resets and deadlines.
+func newSocketCluster(t testing.TB) *fakeCluster { return startCluster(t, true) }
+
+func startCluster(t testing.TB, usesSockets bool) *fakeCluster {
 	authority, err := pki.NewAuthority()
 	check(t, err)
 	issue := func(role ovgatev1.Role, name string) *pki.Credentials {
@@ -83,14 +90,23 @@ func newFakeCluster(t testing.TB) *fakeCluster {
 		check(t, err)
 		return credentials
 	}
-	cluster := &fakeCluster{t: t, issue: issue, control: issue(ovgatev1.Role_ROLE_CONTROL, "control-0"), gateway: issue(ovgatev1.Role_ROLE_GATEWAY, "gateway-0"), legs: make(chan *gatewayLeg, 16)}
+	cluster := &fakeCluster{t: t, usesSockets: usesSockets, issue: issue, control: issue(ovgatev1.Role_ROLE_CONTROL, "control-0"), gateway: issue(ovgatev1.Role_ROLE_GATEWAY, "gateway-0"), legs: make(chan *gatewayLeg, 16)}
 	cluster.offer = cluster.startGateway(admission.Config{})
 	cluster.broker = cluster.startBroker(nil)
 	return cluster
 }
 
+func (cluster *fakeCluster) listen() net.Listener {
+	if !cluster.usesSockets {
+		return listenFake(cluster.t, "tcp")
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(cluster.t, err)
+	return listener
+}
+
 func (cluster *fakeCluster) startGateway(config admission.Config) *ovgatev1.Offer {
-	listener := admission.New(config, cluster.gateway.NewServerTLS(frame.ALPN)).Listen(listenLoopback(cluster.t))
+	listener := admission.New(config, cluster.gateway.NewServerTLS(frame.ALPN)).Listen(cluster.listen())
 	cluster.t.Cleanup(func() { listener.Close() })
 	go func() {
 		for {
@@ -128,7 +144,7 @@ func (cluster *fakeCluster) startBroker(refusal *connect.Error) *fakeBroker {
 	mux := http.NewServeMux()
 	mux.Handle(ovgatev1connect.NewBrokerServiceHandler(broker))
 	mux.Handle(ovgatev1connect.NewAdminServiceHandler(broker))
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := newServer(cluster.t, cluster.listen(), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		broker.lastToken.Store(new(request.Header.Get("Authorization")))
 		if refusal := broker.refusal.Load(); refusal != nil {
 			_ = connect.NewErrorWriter().Write(writer, request, refusal)
@@ -136,7 +152,6 @@ func (cluster *fakeCluster) startBroker(refusal *connect.Error) *fakeBroker {
 		}
 		mux.ServeHTTP(writer, request)
 	}))
-	server.Config.ErrorLog = log.New(io.Discard, "", 0)
 	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
 		if state == http.StateNew {
 			broker.connectionCount.Add(1)
@@ -145,7 +160,6 @@ func (cluster *fakeCluster) startBroker(refusal *connect.Error) *fakeBroker {
 	server.TLS = cluster.control.NewServerTLS("h2", "http/1.1")
 	server.EnableHTTP2 = true
 	server.StartTLS()
-	cluster.t.Cleanup(server.Close)
 	broker.address = server.Listener.Addr().String()
 	return broker
 }
@@ -182,6 +196,9 @@ func (broker *fakeBroker) CreateTenant(_ context.Context, request *ovgatev1.Crea
 func (cluster *fakeCluster) newClient(options Options, brokers ...string) *Client {
 	if len(brokers) == 0 {
 		brokers = []string{cluster.broker.address}
+	}
+	if options.DialContext == nil && !cluster.usesSockets {
+		options.DialContext = dialFake
 	}
 	client, err := New(Config{Brokers: brokers, CA: string(cluster.control.CAPEM()), Token: testToken}, options)
 	check(cluster.t, err)
@@ -232,6 +249,11 @@ func openSession(t testing.TB) (*Conn, *gatewayLeg) {
 	return cluster.openSession(cluster.newClient(Options{}))
 }
 
+func openSocketSession(t testing.TB) (*Conn, *gatewayLeg) {
+	cluster := newSocketCluster(t)
+	return cluster.openSession(cluster.newClient(Options{}))
+}
+
 // gatewayLeg is the gateway's side of a session.
 type gatewayLeg struct {
 	*tls.Conn
@@ -265,15 +287,15 @@ func (leg *gatewayLeg) sendMessage(frameType frame.Type, message proto.Message) 
 }
 
 func (leg *gatewayLeg) reset() {
-	socket := admission.Unwrap(leg.Conn).(*net.TCPConn)
-	_ = socket.SetLinger(0)
+	socket := admission.Unwrap(leg.Conn)
+	_ = socket.(tcpOptions).SetLinger(0)
 	socket.Close()
 }
 
 // openSessionPair joins two sessions. The frames are the same in both directions, so relaying them
 // unchanged makes each Conn the other's guest, with credit from end to end.
 func openSessionPair(t testing.TB) (*Conn, *Conn) {
-	cluster := newFakeCluster(t)
+	cluster := newSocketCluster(t)
 	client := cluster.newClient(Options{})
 	first, firstLeg := cluster.openSession(client)
 	second, secondLeg := cluster.openSession(client)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
@@ -44,6 +43,7 @@ func (broker *waitingBroker) WaitForHost(context.Context, *ovgatev1.WaitForHostR
 }
 
 func TestDialContinuesAfterItsWaitForTheHost(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		retryAfterMs uint32
 		answers      []*ovgatev1.WaitForHostResponse
@@ -51,7 +51,7 @@ func TestDialContinuesAfterItsWaitForTheHost(t *testing.T) {
 		"the host returns before the retry delay": {3600000, []*ovgatev1.WaitForHostResponse{{TimedOut: true}, {TimedOut: true}, {}}},
 		"the wait fails": {1, []*ovgatev1.WaitForHostResponse{{TimedOut: true}}},
 	} {
-		t.Run(name, func(t *testing.T) {
+		runSubtestInBubble(t, name, func(t *testing.T) {
 			cluster := newFakeCluster(t)
 			broker := &waitingBroker{fakeBroker: cluster.broker, retryAfterMs: test.retryAfterMs, answers: make(chan *ovgatev1.WaitForHostResponse, len(test.answers))}
 			for _, answer := range test.answers {
@@ -60,10 +60,9 @@ func TestDialContinuesAfterItsWaitForTheHost(t *testing.T) {
 			close(broker.answers)
 			mux := http.NewServeMux()
 			mux.Handle(ovgatev1connect.NewBrokerServiceHandler(broker))
-			server := httptest.NewUnstartedServer(mux)
+			server := newServer(t, cluster.listen(), mux)
 			server.TLS = cluster.control.NewServerTLS("http/1.1")
 			server.StartTLS()
-			defer server.Close()
 			cluster.openSession(cluster.newClient(Options{ConnectTimeout: testTimeout, FreshBrokerConnection: true}, server.Listener.Addr().String()))
 			if count := len(broker.answers); count != 0 {
 				t.Errorf("%d answers remain, expected the client to wait until the last", count)

@@ -12,24 +12,25 @@ import (
 )
 
 // The gateway never confirms the session's end, as while its VM is paused.
-// This test is not parallel: the simultaneous handshakes of the others can use up its timeout.
 func TestHTTPTimeoutDoesNotWaitForTheGuest(t *testing.T) {
-	cluster := newFakeCluster(t)
-	httpClient := &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{DialContext: cluster.newClient(Options{}).DialContext}}
-	results, start := make(chan error, 1), time.Now()
-	go func() {
-		response, err := httpClient.Get("http://vm-1:7/")
-		if err == nil {
-			err = response.Body.Close()
+	runInBubble(t, func(t *testing.T) {
+		cluster := newFakeCluster(t)
+		httpClient := &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{DialContext: cluster.newClient(Options{}).DialContext}}
+		results, start := make(chan error, 1), time.Now()
+		go func() {
+			response, err := httpClient.Get("http://vm-1:7/")
+			if err == nil {
+				err = response.Body.Close()
+			}
+			results <- err
+		}()
+		leg := cluster.acceptTicket()
+		leg.sendMessage(frame.TypeOpened, &ovgatev1.Opened{})
+		if err := receive(t, results); !os.IsTimeout(err) || time.Since(start) > closeTimeout/2 {
+			t.Errorf("the request ended with %v after %v, expected its timeout", err, time.Since(start))
 		}
-		results <- err
-	}()
-	leg := cluster.acceptTicket()
-	leg.sendMessage(frame.TypeOpened, &ovgatev1.Opened{})
-	if err := receive(t, results); !os.IsTimeout(err) || time.Since(start) > closeTimeout/2 {
-		t.Errorf("the request ended with %v after %v, expected its timeout", err, time.Since(start))
-	}
-	if request, _ := leg.readUpload(); !strings.HasPrefix(string(request), "GET / ") {
-		t.Errorf("the stream before the Fin is %q, expected the request", request)
-	}
+		if request, _ := leg.readUpload(); !strings.HasPrefix(string(request), "GET / ") {
+			t.Errorf("the stream before the Fin is %q, expected the request", request)
+		}
+	})
 }

@@ -11,63 +11,65 @@ import (
 )
 
 func TestRedirectChainReplaysTheUpload(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 3)
-	_, err := fleet.conn.Write([]byte("unacknowledged"))
-	check(t, err)
-	fleet.gateways[0].requireDownload(fleet.leg)
-	fleet.leg.sendMessage(frame.TypeRedirect, fleet.gateways[1].describe(2))
-	tombstone, first := fleet.gateways[1].acceptAttach()
-	tombstone.send(encodeFrame(frame.TypeDeferred, nil))
-	tombstone.sendMessage(frame.TypeRedirect, fleet.gateways[2].describe(3))
-	leg, second := fleet.gateways[2].acceptAttach()
-	if expected := uint64(len("gateway-0")); second.Counter <= first.Counter || second.Download.Offset != expected {
-		t.Fatalf("the Attach frames are %v and %v, expected a rising counter and the download offset %d", first, second, expected)
-	}
-	fleet.gateways[2].sendAttached(leg, second, fleet.key)
-	if replayed := leg.waitForFrame(frame.TypeData); string(replayed) != "unacknowledged" {
-		t.Errorf("the successor got %q, expected the unacknowledged bytes", replayed)
-	}
-	fleet.gateways[2].requireDownload(leg)
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 3)
+		_, err := fleet.conn.Write([]byte("unacknowledged"))
+		check(t, err)
+		fleet.gateways[0].requireDownload(fleet.leg)
+		fleet.leg.sendMessage(frame.TypeRedirect, fleet.gateways[1].describe(2))
+		tombstone, first := fleet.gateways[1].acceptAttach()
+		tombstone.send(encodeFrame(frame.TypeDeferred, nil))
+		tombstone.sendMessage(frame.TypeRedirect, fleet.gateways[2].describe(3))
+		leg, second := fleet.gateways[2].acceptAttach()
+		if expected := uint64(len("gateway-0")); second.Counter <= first.Counter || second.Download.Offset != expected {
+			t.Fatalf("the Attach frames are %v and %v, expected a rising counter and the download offset %d", first, second, expected)
+		}
+		fleet.gateways[2].sendAttached(leg, second, fleet.key)
+		if replayed := leg.waitForFrame(frame.TypeData); string(replayed) != "unacknowledged" {
+			t.Errorf("the successor got %q, expected the unacknowledged bytes", replayed)
+		}
+		fleet.gateways[2].requireDownload(leg)
+	})
 }
 
 func TestPreparedConnectionCarriesTheAttach(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 2)
-	successor := fleet.gateways[1]
-	fleet.leg.sendMessage(frame.TypePrepare, successor.describe(2))
-	if named, err := frame.ParseReady(fleet.leg.waitForFrame(frame.TypeReady)); err != nil || uint64(named) != successor.incarnation {
-		t.Fatalf("Ready names incarnation %d with error %v, expected %d", named, err, successor.incarnation)
-	}
-	fleet.gateways[0].requireDownload(fleet.leg)
-	// Only the prepared connection reaches the successor at this endpoint.
-	redirect := successor.describe(2)
-	redirect.Endpoint = listenLoopback(t).Addr().String()
-	fleet.leg.sendMessage(frame.TypeRedirect, redirect)
-	successor.adoptSession()
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 2)
+		successor := fleet.gateways[1]
+		fleet.leg.sendMessage(frame.TypePrepare, successor.describe(2))
+		if named, err := frame.ParseReady(fleet.leg.waitForFrame(frame.TypeReady)); err != nil || uint64(named) != successor.incarnation {
+			t.Fatalf("Ready names incarnation %d with error %v, expected %d", named, err, successor.incarnation)
+		}
+		fleet.gateways[0].requireDownload(fleet.leg)
+		// Only the prepared connection reaches the successor at this endpoint.
+		redirect := successor.describe(2)
+		redirect.Endpoint = listenFake(t, "tcp").Addr().String()
+		fleet.leg.sendMessage(frame.TypeRedirect, redirect)
+		successor.adoptSession()
+	})
 }
 
 func TestOnlyTheNewHoldersVerdictEndsASession(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 3)
-	fleet.leg.sendMessage(frame.TypeRedirect, fleet.gateways[1].describe(2))
-	fleet.gateways[0].issueVerdict(false)
-	// The successor's silence makes the client ask for verdicts, and then attach again.
-	fleet.gateways[1].adoptSession()
-	fleet.gateways[1].adoptSession()
-	fleet.gateways[2].trace.Store(2)
-	fleet.gateways[1].issueVerdict(false)
-	receive(t, fleet.conn.Done())
-	if err := fleet.conn.Err(); GetCode(err) != CodeGatewayLost || !strings.Contains(err.Error(), "gateway-1") {
-		t.Errorf("the session ended with %v, expected the loss of gateway-1", err)
-	}
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 3)
+		fleet.leg.sendMessage(frame.TypeRedirect, fleet.gateways[1].describe(2))
+		fleet.gateways[0].issueVerdict(false)
+		// The successor's silence makes the client ask for verdicts, and then attach again.
+		fleet.gateways[1].adoptSession()
+		fleet.gateways[1].adoptSession()
+		fleet.gateways[2].trace.Store(2)
+		fleet.gateways[1].issueVerdict(false)
+		receive(t, fleet.conn.Done())
+		if err := fleet.conn.Err(); GetCode(err) != CodeGatewayLost || !strings.Contains(err.Error(), "gateway-1") {
+			t.Errorf("the session ended with %v, expected the loss of gateway-1", err)
+		}
+	})
 }
 
 func TestSuccessorNeedsTheNamedAndUnrevokedCertificate(t *testing.T) {
 	t.Parallel()
 	for name, expected := range map[string]string{"another": `expected \"another\"`, "gateway-1": "revoked"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSubtestInBubble(t, name, func(t *testing.T) {
 			fleet := newFakeFleet(t, 2)
 			redirect := fleet.gateways[1].describe(2)
 			if redirect.Gateway = name; name == "gateway-1" {
@@ -82,14 +84,15 @@ func TestSuccessorNeedsTheNamedAndUnrevokedCertificate(t *testing.T) {
 }
 
 func TestGatewayWithoutTheSessionsKeyDeliversNothing(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 2)
-	successor := fleet.gateways[1]
-	fleet.leg.sendMessage(frame.TypeRedirect, successor.describe(2))
-	leg, attach := successor.acceptAttach()
-	successor.sendAttached(leg, attach, &[ed25519.PublicKeySize]byte{1})
-	_, _ = leg.Write(encodeFrame(frame.TypeData, []byte("forged"))) // The client may have closed the connection.
-	successor.adoptSession()
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 2)
+		successor := fleet.gateways[1]
+		fleet.leg.sendMessage(frame.TypeRedirect, successor.describe(2))
+		leg, attach := successor.acceptAttach()
+		successor.sendAttached(leg, attach, &[ed25519.PublicKeySize]byte{1})
+		_, _ = leg.Write(encodeFrame(frame.TypeData, []byte("forged"))) // The client may have closed the connection.
+		successor.adoptSession()
+	})
 }
 
 func TestAbandonedTransferIsTheLossOfAGateway(t *testing.T) {
@@ -102,8 +105,7 @@ func TestAbandonedTransferIsTheLossOfAGateway(t *testing.T) {
 			leg.sendMessage(frame.TypeRedirect, fleet.gateways[0].describe(2))
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSubtestInBubble(t, name, func(t *testing.T) {
 			fleet := newFakeFleet(t, 2)
 			fleet.leg.sendMessage(frame.TypeRedirect, fleet.gateways[1].describe(3))
 			leg, _ := fleet.gateways[1].acceptAttach()
@@ -115,19 +117,19 @@ func TestAbandonedTransferIsTheLossOfAGateway(t *testing.T) {
 }
 
 func TestDenialOfAnotherIncarnationEndsNoSession(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 2)
-	fleet.leg.sendMessage(frame.TypeRedirect, fleet.gateways[1].describe(2))
-	leg, _ := fleet.gateways[1].acceptAttach()
-	leg.sendMessage(frame.TypeDenied, &ovgatev1.Denied{Incarnation: 1})
-	fleet.gateways[1].adoptSession()
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 2)
+		fleet.leg.sendMessage(frame.TypeRedirect, fleet.gateways[1].describe(2))
+		leg, _ := fleet.gateways[1].acceptAttach()
+		leg.sendMessage(frame.TypeDenied, &ovgatev1.Denied{Incarnation: 1})
+		fleet.gateways[1].adoptSession()
+	})
 }
 
 func TestAbortFollowsTheSession(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"redirect", "search"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSubtestInBubble(t, name, func(t *testing.T) {
 			fleet := newFakeFleet(t, 2)
 			fleet.conn.Abort()
 			fleet.leg.waitForFrame(frame.TypeEnd)
@@ -147,13 +149,14 @@ func TestAbortFollowsTheSession(t *testing.T) {
 
 // A middlebox can reset the connection, or a proxy close it, while the End frame is on its way.
 func TestOnlyTheGatewaysResultConfirmsAnAbort(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 1)
-	fleet.conn.Abort()
-	fleet.leg.waitForFrame(frame.TypeEnd)
-	check(t, fleet.leg.NetConn().Close())
-	leg, _ := fleet.gateways[0].acceptAttach()
-	leg.waitForFrame(frame.TypeEnd)
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 1)
+		fleet.conn.Abort()
+		fleet.leg.waitForFrame(frame.TypeEnd)
+		check(t, fleet.leg.NetConn().Close())
+		leg, _ := fleet.gateways[0].acceptAttach()
+		leg.waitForFrame(frame.TypeEnd)
+	})
 }
 
 func FuzzDecodeRedirect(f *testing.F) {

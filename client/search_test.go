@@ -10,46 +10,48 @@ import (
 )
 
 func TestSearchFindsTheSessionOfALostGateway(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 4)
-	fleet.gateways[1].trace.Store(3)
-	fleet.gateways[3].trace.Store(frame.TraceHeld)
-	fleet.gateways[0].issueVerdict(true)
-	fleet.leg.reset()
-	fleet.gateways[3].adoptSession()
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 4)
+		fleet.gateways[1].trace.Store(3)
+		fleet.gateways[3].trace.Store(frame.TraceHeld)
+		fleet.gateways[0].issueVerdict(true)
+		fleet.leg.reset()
+		fleet.gateways[3].adoptSession()
+	})
 }
 
 func TestRetirementWaitsForEveryGatewayAndWarns(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 3)
-	fleet.gateways[2].isMute.Store(true)
-	fleet.gateways[0].issueVerdict(true)
-	fleet.leg.reset()
-	if line := receive(t, fleet.warnings); !strings.Contains(line, "a gateway that has taken over") {
-		t.Fatalf("logged %q, expected the warning of a search", line)
-	}
-	check(t, fleet.conn.Err())
-	fleet.gateways[2].isMute.Store(false)
-	receive(t, fleet.conn.Done())
-	expectCode(t, fleet.conn.Err(), CodeConnectionReset)
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 3)
+		fleet.gateways[2].isMute.Store(true)
+		fleet.gateways[0].issueVerdict(true)
+		fleet.leg.reset()
+		if line := receive(t, fleet.warnings); !strings.Contains(line, "a gateway that has taken over") {
+			t.Fatalf("logged %q, expected the warning of a search", line)
+		}
+		check(t, fleet.conn.Err())
+		fleet.gateways[2].isMute.Store(false)
+		receive(t, fleet.conn.Done())
+		expectCode(t, fleet.conn.Err(), CodeConnectionReset)
+	})
 }
 
 func TestCrashDoesNotWaitForAnUnreachableGateway(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 3)
-	fleet.gateways[2].isMute.Store(true)
-	fleet.gateways[0].issueVerdict(false)
-	fleet.leg.reset()
-	receive(t, fleet.conn.Done())
-	expectCode(t, fleet.conn.Err(), CodeGatewayLost)
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 3)
+		fleet.gateways[2].isMute.Store(true)
+		fleet.gateways[0].issueVerdict(false)
+		fleet.leg.reset()
+		receive(t, fleet.conn.Done())
+		expectCode(t, fleet.conn.Err(), CodeGatewayLost)
+	})
 }
 
 // The destination answers before the transfer, and the source after it.
 func TestSearchFindsASessionThatMovesDuringARound(t *testing.T) {
 	t.Parallel()
 	for name, sourceExits := range map[string]bool{"tombstone": false, "exit": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSubtestInBubble(t, name, func(t *testing.T) {
 			fleet := newFakeFleet(t, 3)
 			source, destination, denied := fleet.gateways[1], fleet.gateways[2], make(chan struct{})
 			isFirst := true

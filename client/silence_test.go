@@ -40,40 +40,42 @@ func TestOnlyAnIdleSessionOutlastsTheDefaultClientTimeout(t *testing.T) {
 }
 
 func TestOnlyUnusedCreditIsReleased(t *testing.T) {
-	t.Parallel()
-	conn, leg := openSession(t)
-	leg.send(frame.AppendSize(nil, frame.TypeReclaim, frame.InitialCredit+1))
-	leg.send(frame.AppendSize(nil, frame.TypeReclaim, frame.InitialCredit-10))
-	answer, err := leg.readFrame()
-	check(t, err)
-	if size, _ := frame.ParseCredit(answer.Payload); answer.Type != frame.TypeRelease || size != frame.InitialCredit-10 {
-		t.Fatalf("the answer has type %d and size %d, expected the release of the second request", answer.Type, size)
-	}
-	check(t, conn.SetWriteDeadline(time.Now().Add(time.Second)))
-	if count, _ := conn.Write(make([]byte, 11)); count != 10 {
-		t.Errorf("the session wrote %d bytes, expected its remaining credit of 10", count)
-	}
+	runInBubble(t, func(t *testing.T) {
+		conn, leg := openSession(t)
+		leg.send(frame.AppendSize(nil, frame.TypeReclaim, frame.InitialCredit+1))
+		leg.send(frame.AppendSize(nil, frame.TypeReclaim, frame.InitialCredit-10))
+		answer, err := leg.readFrame()
+		check(t, err)
+		if size, _ := frame.ParseCredit(answer.Payload); answer.Type != frame.TypeRelease || size != frame.InitialCredit-10 {
+			t.Fatalf("the answer has type %d and size %d, expected the release of the second request", answer.Type, size)
+		}
+		check(t, conn.SetWriteDeadline(time.Now().Add(time.Second)))
+		if count, _ := conn.Write(make([]byte, 11)); count != 10 {
+			t.Errorf("the session wrote %d bytes, expected its remaining credit of 10", count)
+		}
+	})
 }
 
 func TestFrameAfterASilenceDrawsAProbe(t *testing.T) {
-	t.Parallel()
-	cluster := newFakeCluster(t)
-	// No query is answered, so the silence itself causes no probe.
-	var isOffline atomic.Bool
-	client := cluster.newClient(Options{FreshBrokerConnection: true, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-		if isOffline.Load() {
-			return nil, net.ErrClosed
+	runInBubble(t, func(t *testing.T) {
+		cluster := newFakeCluster(t)
+		// No query is answered, so the silence itself causes no probe.
+		var isOffline atomic.Bool
+		client := cluster.newClient(Options{FreshBrokerConnection: true, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if isOffline.Load() {
+				return nil, net.ErrClosed
+			}
+			return dialFake(ctx, network, address)
+		}})
+		_, leg := cluster.openSession(client)
+		isOffline.Store(true)
+		waitUntilWatched(t, client, 1)
+		leg.send(encodeFrame(frame.TypeData, []byte("late")))
+		check(t, leg.SetReadDeadline(time.Now().Add(testTimeout/3)))
+		if received, err := leg.readFrame(); err != nil || received.Type != frame.TypeHeartbeat {
+			t.Errorf("got a frame of type %d and error %v, expected a Heartbeat", received.Type, err)
 		}
-		return (&net.Dialer{}).DialContext(ctx, network, address)
-	}})
-	_, leg := cluster.openSession(client)
-	isOffline.Store(true)
-	waitUntilWatched(t, client, 1)
-	leg.send(encodeFrame(frame.TypeData, []byte("late")))
-	check(t, leg.SetReadDeadline(time.Now().Add(testTimeout/3)))
-	if received, err := leg.readFrame(); err != nil || received.Type != frame.TypeHeartbeat {
-		t.Errorf("got a frame of type %d and error %v, expected a Heartbeat", received.Type, err)
-	}
+	})
 }
 
 func TestSessionThatCannotReattachProbesOnceTheNetworkAnswers(t *testing.T) {

@@ -34,10 +34,10 @@ func (conn *distantConn) Read(buffer []byte) (int, error) {
 func newSlowDialer(slowNetwork string, dialDelay, roundTrip time.Duration) func(context.Context, string, string) (net.Conn, error) {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		if network != slowNetwork {
-			return (&net.Dialer{}).DialContext(ctx, network, address)
+			return dialFake(ctx, network, address)
 		}
 		time.Sleep(dialDelay)
-		conn, err := (&net.Dialer{}).DialContext(ctx, network, address)
+		conn, err := dialFake(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
@@ -48,8 +48,7 @@ func newSlowDialer(slowNetwork string, dialDelay, roundTrip time.Duration) func(
 func TestDialOnASlowPath(t *testing.T) {
 	t.Parallel()
 	for roundTrip, connectTimeout := range map[time.Duration]time.Duration{1500 * time.Millisecond: 0, 2500 * time.Millisecond: 40 * time.Second} {
-		t.Run(roundTrip.String(), func(t *testing.T) {
-			t.Parallel()
+		runSubtestInBubble(t, roundTrip.String(), func(t *testing.T) {
 			cluster := newFakeCluster(t)
 			cluster.openSession(cluster.newClient(Options{ConnectTimeout: connectTimeout, FreshBrokerConnection: true, DialContext: newSlowDialer("tcp", roundTrip, roundTrip)}))
 		})
@@ -57,24 +56,26 @@ func TestDialOnASlowPath(t *testing.T) {
 }
 
 func TestSlowLookupDoesNotPreventDatagramQueries(t *testing.T) {
-	t.Parallel()
-	cluster := newFakeCluster(t)
-	witness := startWitness(t)
-	witness.verdict.Store(signVerdict(t, cluster.control, testIncarnation))
-	conn, leg := cluster.openSession(cluster.newClient(Options{DialContext: newSlowDialer("udp", 2*answerTimeout, 0)}))
-	leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{Endpoints: []string{witness.address}})
-	receive(t, conn.Done())
-	expectCode(t, conn.Err(), CodeGatewayLost)
+	runInBubble(t, func(t *testing.T) {
+		cluster := newFakeCluster(t)
+		witness := startWitness(t)
+		witness.verdict.Store(signVerdict(t, cluster.control, testIncarnation))
+		conn, leg := cluster.openSession(cluster.newClient(Options{DialContext: newSlowDialer("udp", 2*answerTimeout, 0)}))
+		leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{Endpoints: []string{witness.address}})
+		receive(t, conn.Done())
+		expectCode(t, conn.Err(), CodeGatewayLost)
+	})
 }
 
 func TestSuspectedFramesDoNotDelayAVerdict(t *testing.T) {
-	t.Parallel()
-	cluster, witness := newFakeCluster(t), startWitness(t)
-	witness.verdict.Store(signVerdict(t, cluster.control, testIncarnation))
-	conn, leg := cluster.openSession(cluster.newClient(Options{ClientTimeout: frame.SuspectedInterval}))
-	leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{Endpoints: []string{witness.address}})
-	for end := time.Now().Add(testTimeout / 3); conn.Err() == nil && time.Now().Before(end); time.Sleep(silenceThreshold / 4) {
-		_, _ = leg.Write(encodeFrame(frame.TypeSuspected, nil)) // The verdict resets the leg.
-	}
-	expectCode(t, conn.Err(), CodeGatewayLost)
+	runInBubble(t, func(t *testing.T) {
+		cluster, witness := newFakeCluster(t), startWitness(t)
+		witness.verdict.Store(signVerdict(t, cluster.control, testIncarnation))
+		conn, leg := cluster.openSession(cluster.newClient(Options{ClientTimeout: frame.SuspectedInterval}))
+		leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{Endpoints: []string{witness.address}})
+		for end := time.Now().Add(testTimeout / 3); conn.Err() == nil && time.Now().Before(end); time.Sleep(silenceThreshold / 4) {
+			_, _ = leg.Write(encodeFrame(frame.TypeSuspected, nil)) // The verdict resets the leg.
+		}
+		expectCode(t, conn.Err(), CodeGatewayLost)
+	})
 }
