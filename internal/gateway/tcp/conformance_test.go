@@ -31,13 +31,16 @@ type driver struct {
 	peer       peer
 	stack      *tcp.Stack
 	conn       *tcp.Endpoint
+	// now is the connection's clock. It has last advanced at the real time advancedAt.
 	now        time.Duration
-	incoming   chan []byte
-	outgoing   [][]byte
+	advancedAt time.Time
+	// incoming holds packets of the guest that precede the peer's next one.
+	incoming, outgoing [][]byte
 	// reordered holds the packets that follow the next one: toward the guest, and from it.
 	reordered [2][][]byte
 	// filter may modify each packet of either direction, and reports whether to pass it on.
-	filter func(direction int, data []byte) bool
+	filter  func(direction int, data []byte) bool
+	packets packetLog
 
 	isConnected, hasFin, isClosed bool
 	closeErr                      error
@@ -46,6 +49,8 @@ type driver struct {
 	pacingDelay                   time.Duration
 	// idleTime is the time for which both ends have waited for a timer, without the waits for a CPU.
 	idleTime time.Duration
+	// isIdle means that the last iteration of runUntil has read no packet.
+	isIdle bool
 }
 
 func (d *driver) OnConnected()                      { d.isConnected = true }
@@ -68,8 +73,10 @@ func (d *driver) ReservePacket(size int) []byte {
 }
 
 func (d *driver) transmit(direction int, data []byte, deliver func([]byte)) {
+	isPassed := d.filter == nil || d.filter(direction, data)
+	d.packets.addPacket(d.now, direction, data, isPassed)
 	switch draw := d.random.Float64(); {
-	case d.filter != nil && !d.filter(direction, data):
+	case !isPassed:
 		return
 	case draw < d.impairment.loss:
 		return
@@ -89,32 +96,72 @@ func (d *driver) transmit(direction int, data []byte, deliver func([]byte)) {
 // runUntil calls isDone before each iteration.
 func (d *driver) runUntil(isDone func() bool) {
 	d.t.Helper()
-	for start, base := time.Now(), d.now; !isDone(); d.now = base + time.Since(start) {
+	d.advanceClock()
+	for start := time.Now(); !isDone(); d.advanceClock() {
 		if time.Since(start) > testTimeout {
 			d.t.Fatalf("no result after %s: %d bytes received, %d acknowledged", testTimeout, len(d.received), d.acknowledged)
 		}
-		d.stack.RunTimers()
+		// As in the event loop, no timer expires while its answer is unread.
+		if !d.awaitPacket(0) {
+			d.stack.RunTimers()
+		}
 		d.stack.Flush()
 		for _, data := range d.outgoing {
-			d.transmit(0, data, d.peer.deliver)
+			d.transmit(toGuest, data, d.peer.deliver)
 		}
 		d.outgoing = nil
 		waitStart := time.Now()
-		select {
-		case data := <-d.incoming:
-			if packet.Parse(data, &packet.Packet{}) == nil {
-				d.transmit(1, data, d.conn.Input)
-			}
-		case <-time.After(time.Millisecond):
+		if d.isIdle = !d.awaitPacket(time.Millisecond); d.isIdle {
 			d.idleTime += min(time.Since(waitStart), maxIdleStep)
+			continue
+		}
+		d.advanceClock()
+		data := d.incoming[0]
+		if d.incoming = d.incoming[1:]; packet.Parse(data, &packet.Packet{}) == nil {
+			d.transmit(1-toGuest, data, d.conn.Input)
 		}
 	}
 }
 
+// runFor runs for duration, and then until neither end has a packet to send or to read. So
+// the packets that one step of a test causes precede its next step, also after a wait for a CPU.
+func (d *driver) runFor(duration time.Duration) {
+	d.t.Helper()
+	d.advanceClock()
+	end := d.now + duration
+	d.isIdle = false
+	d.runUntil(func() bool { return d.now >= end && d.isIdle && !d.awaitPacket(0) })
+}
+
+// advanceClock keeps pace with the guest's clock, which also runs between two calls of runUntil.
+func (d *driver) advanceClock() {
+	previous := d.advancedAt
+	d.advancedAt = time.Now()
+	d.now += d.advancedAt.Sub(previous)
+}
+
+// awaitPacket reports whether incoming has a packet within timeout.
+func (d *driver) awaitPacket(timeout time.Duration) bool {
+	return len(d.incoming) > 0 || d.readPacket(timeout)
+}
+
+// readPacket appends the peer's next packet to incoming, and reports whether there was one within timeout.
+func (d *driver) readPacket(timeout time.Duration) bool {
+	data := d.peer.receive(timeout)
+	if data != nil {
+		d.incoming = append(d.incoming, data)
+	}
+	return data != nil
+}
+
 // startDriver begins a connection from a new stack to port of a new peer.
 func startDriver(t *testing.T, startPeer peerFactory, port uint16) *driver {
-	d := &driver{t: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Second, incoming: make(chan []byte, 1<<14)}
-	d.peer = startPeer(t, func(data []byte) { d.incoming <- data })
+	d := &driver{t: t, random: rand.New(rand.NewPCG(1, 2)), peer: startPeer(t), now: time.Second, advancedAt: time.Now()}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("the last packets:", &d.packets)
+		}
+	})
 	d.connect(port)
 	return d
 }

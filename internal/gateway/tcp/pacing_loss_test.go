@@ -31,6 +31,10 @@ const (
 	crossingAck   crossingKind = "final ACK"
 )
 
+// minRetransmissionAge separates the guest's last retransmission from a resume with a crossing. ICMP errors
+// cause the next one at once only after a timeout without backoff, which each wait for a CPU can raise.
+const minRetransmissionAge = time.Second
+
 // lossCase describes a pause that follows a lost packet.
 type lossCase struct {
 	algorithm string
@@ -47,6 +51,11 @@ func (c lossCase) String() string {
 	return fmt.Sprintf("%s,%s,pause=%s,idle=%s,disabled=%v,ICMP=%t,crossing=%s", c.algorithm, c.loss, c.pause, c.idleTime, c.disabledOptions, !c.dropsICMP, c.crossing)
 }
 
+func hasPayload(data []byte) bool {
+	var parsed packet.Packet
+	return packet.Parse(data, &parsed) == nil && parsed.TCP != nil && len(parsed.TCP.Payload()) > 0
+}
+
 // loseSegment returns when the guest has sent the segment at which the pause begins.
 func (c lossCase) loseSegment(g *pacedGuest) {
 	path, segmentCount, dropCount := g.path, 0, 1
@@ -54,15 +63,13 @@ func (c lossCase) loseSegment(g *pacedGuest) {
 		dropCount++ // The tail loss probe would prevent the timeout.
 	}
 	g.filter = func(direction int, data []byte) bool {
-		var parsed packet.Packet
-		if direction != toGuest && packet.Parse(data, &parsed) == nil && parsed.TCP != nil && len(parsed.TCP.Payload()) > 0 {
+		if direction != toGuest && hasPayload(data) {
 			segmentCount++
 			switch {
 			case segmentCount <= dropCount:
 				return false
 			case segmentCount == dropCount+1 && c.loss == lossOnlySegment:
 				g.writeBytes(100)
-				time.Sleep(20 * time.Millisecond) // The write must precede the ACK for this retransmission.
 			case segmentCount == dropCount+2:
 				path.isPaused = true
 			}
@@ -84,7 +91,7 @@ func (c lossCase) crossRetransmission(g *pacedGuest) (retransmission []byte) {
 	hasCrossed := false
 	g.filter = func(direction int, data []byte) bool {
 		var parsed packet.Packet
-		if hasCrossed && direction != toGuest {
+		if hasCrossed && direction != toGuest && hasPayload(data) {
 			retransmission = data
 			return false
 		}
@@ -101,6 +108,11 @@ func (c lossCase) crossRetransmission(g *pacedGuest) (retransmission []byte) {
 		case unreachable != nil && (len(segment.Payload()) > 0) == (c.crossing == crossingProbe):
 			for range 8 {
 				g.peer.deliver(unreachable)
+			}
+			for !slices.ContainsFunc(g.incoming, hasPayload) {
+				if !g.readPacket(testTimeout) {
+					g.t.Fatalf("the guest has not retransmitted %s after the ICMP errors", testTimeout)
+				}
 			}
 			hasCrossed = true
 		}
@@ -123,7 +135,6 @@ func TestDataWaitsUntilNoRetransmissionCanCrossTheFinalAck(t *testing.T) {
 		if direction == toGuest && !hasInput && bytes.HasSuffix(data, []byte("request")) {
 			hasInput = true
 			g.writeBytes(40 * g.mss)
-			time.Sleep(20 * time.Millisecond) // The write must precede the gateway's next packet.
 		}
 		return true
 	}
@@ -172,7 +183,13 @@ func (c lossCase) resumeAfterLoss(g *pacedGuest, hasReply bool) time.Duration {
 	g.runFor(50 * time.Millisecond)
 	c.loseSegment(g)
 	g.conn.Pause()
-	g.runFor(c.pause)
+	g.runFor(c.pause - minRetransmissionAge)
+	queuedCount := len(path.queue)
+	g.runFor(minRetransmissionAge)
+	for c.crossing != "" && len(path.queue) > queuedCount {
+		queuedCount = len(path.queue)
+		g.runFor(minRetransmissionAge)
+	}
 	if hasReply {
 		g.writeBytes(40 * g.mss)
 		g.runFor(10 * time.Millisecond)
@@ -180,10 +197,7 @@ func (c lossCase) resumeAfterLoss(g *pacedGuest, hasReply bool) time.Duration {
 
 	path.isPaused, path.delay = false, 0
 	start := g.now
-	g.resumeTime = time.Now()
-	for _, data := range path.queue {
-		g.incoming <- data
-	}
+	g.incoming = append(path.queue, g.incoming...)
 	g.runUntil(func() bool { return len(g.incoming) == 0 })
 	g.conn.Resume()
 	return start
@@ -253,9 +267,7 @@ func TestPacingDelayOfALinuxGuestIsReported(t *testing.T) {
 	c := lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: 3 * time.Second, disabledOptions: []string{"tcp_sack"}}
 	g := c.startGuest(t)
 	g.inputInterval = 20 * time.Millisecond
-	c.measureStall(g)
-	// The guest's delay is in real time, and the driver's clock stands still between two calls of runUntil.
-	stall := time.Since(g.resumeTime)
+	stall := c.measureStall(g)
 	t.Logf("stall: %s, pacing delay: %s", stall, g.pacingDelay)
 	if stall < time.Second {
 		t.Skipf("the reply ended after %s; the fault depends on BBR's bandwidth samples, and did not show", stall)

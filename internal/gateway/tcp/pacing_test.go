@@ -40,11 +40,6 @@ func (d *driver) useCongestionControl(name string) {
 	}
 }
 
-func (d *driver) runFor(duration time.Duration) {
-	end := d.now + duration
-	d.runUntil(func() bool { return d.now >= end })
-}
-
 // pausePath is the network and the host between the gateway and a guest.
 type pausePath struct {
 	windowScale uint8
@@ -113,15 +108,13 @@ type pacingCase struct {
 // pacedGuest is a connection from a Linux guest whose application writes on demand.
 type pacedGuest struct {
 	*driver
-	path  *pausePath
-	mss   int
-	sizes chan int
+	path   *pausePath
+	mss    int
+	socket *net.TCPConn
 	// writtenSize counts the application's bytes, and grantedSize is the end of the gateway's window.
 	writtenSize, grantedSize int
 	// inputInterval, if not 0, separates the bytes that a lossCase sends to the guest after the resume.
 	inputInterval time.Duration
-	// resumeTime is the real time of a lossCase's resume.
-	resumeTime time.Time
 }
 
 // startPacedGuest returns after a bulk transfer and 30 small writes, with a path.edge that permits one more segment.
@@ -129,24 +122,16 @@ type pacedGuest struct {
 func startPacedGuest(t *testing.T, algorithm string, disabledOptions []string, path *pausePath) *pacedGuest {
 	const startupSize, exchangeCount = 2 << 20, 30
 	d := startDriver(t, newLinuxPeerFactory(disabledOptions...), guestEndpoint.Port())
-	g := &pacedGuest{driver: d, path: path, mss: testMTU - 52, sizes: make(chan int, 1), grantedSize: tcp.InitialWindow}
+	g := &pacedGuest{driver: d, path: path, mss: testMTU - 52, grantedSize: tcp.InitialWindow}
 	if len(disabledOptions) > 0 {
 		g.mss = testMTU - 40
 	}
 	d.filter = path.filterPacket
 	d.useCongestionControl(algorithm)
-	t.Cleanup(func() { close(g.sizes) })
-	d.serve(func(conn net.Conn) (err error) {
-		for size := range g.sizes {
-			if _, err = conn.Write(make([]byte, size)); err != nil {
-				break
-			}
-		}
-		return err
-	})
-	d.runUntil(func() bool { return d.isConnected })
+	g.socket = d.acceptSocket()
 	path.edge = startupSize + exchangeCount + g.mss + windowSlack
-	g.writeBytes(startupSize)
+	g.writtenSize = startupSize
+	go func() { _, _ = g.socket.Write(make([]byte, startupSize)) }()
 	g.receiveUpTo(g.writtenSize)
 	path.delay += path.exchangeDelay
 	for range exchangeCount {
@@ -159,8 +144,27 @@ func startPacedGuest(t *testing.T, algorithm string, disabledOptions []string, p
 	return g
 }
 
+// acceptSocket returns the guest's socket, whose buffer holds each write of writeBytes.
+func (d *driver) acceptSocket() *net.TCPConn {
+	d.runUntil(func() bool { return d.isConnected })
+	d.runFor(0)
+	conn, err := d.peer.listener.Accept()
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	socket := conn.(*net.TCPConn)
+	d.t.Cleanup(func() { socket.Close() })
+	if err := errors.Join(socket.SetWriteBuffer(2*tcp.InitialWindow), socket.SetWriteDeadline(time.Now().Add(testTimeout))); err != nil {
+		d.t.Fatal(err)
+	}
+	return socket
+}
+
+// writeBytes returns when the guest's kernel has the bytes, so that they precede the gateway's next packet.
 func (g *pacedGuest) writeBytes(size int) {
-	g.sizes <- size
+	if _, err := g.socket.Write(make([]byte, size)); err != nil {
+		g.t.Fatal(err)
+	}
 	g.writtenSize += size
 }
 
@@ -219,9 +223,7 @@ func (c pacingCase) measureStall(t *testing.T) time.Duration {
 	if c.isQueueLate {
 		d.conn.Resume()
 	}
-	for _, data := range path.queue {
-		d.incoming <- data
-	}
+	d.incoming = append(path.queue, d.incoming...)
 	if !c.isQueueLate {
 		d.runUntil(func() bool { return len(d.incoming) == 0 })
 		d.conn.Resume()
@@ -338,9 +340,7 @@ func TestLostResetIsNoticedDuringASmallWindow(t *testing.T) {
 	steps <- struct{}{}
 	d.runFor(time.Second)
 	path.isPaused = false
-	for _, data := range path.queue {
-		d.incoming <- data
-	}
+	d.incoming = append(path.queue, d.incoming...)
 	d.runUntil(func() bool { return len(d.incoming) == 0 })
 	d.conn.Resume()
 	d.runFor(time.Second)

@@ -3,6 +3,7 @@ package tcp_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"net"
 	"net/netip"
@@ -10,6 +11,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -36,10 +38,11 @@ var (
 type peer struct {
 	listener net.Listener
 	deliver  func(packet []byte)
+	// receive returns the peer's next packet, or nil if it has sent none within timeout.
+	receive func(timeout time.Duration) []byte
 }
 
-// peerFactory starts a peer that passes each packet it sends to output.
-type peerFactory func(t *testing.T, output func(packet []byte)) peer
+type peerFactory func(t *testing.T) peer
 
 // newGVisorStack returns a guest at guestEndpoint's address, and its link.
 func newGVisorStack(t *testing.T, clock tcpip.Clock) (*stack.Stack, *channel.Endpoint) {
@@ -69,24 +72,31 @@ func injectPacket(link *channel.Endpoint, data []byte) {
 	packet.DecRef()
 }
 
-func startGVisorPeer(t *testing.T, output func([]byte)) peer {
+func startGVisorPeer(t *testing.T) peer {
 	guest, link := newGVisorStack(t, tcpip.NewStdClock())
 	listener, err := gonet.ListenTCP(guest, tcpip.FullAddress{Port: guestEndpoint.Port()}, ipv4.ProtocolNumber)
 	if err != nil {
 		t.Fatal(err)
 	}
-	go func() {
-		for packet := link.ReadContext(t.Context()); packet != nil; packet = link.ReadContext(t.Context()) {
-			output(packet.ToView().ToSlice())
-			packet.DecRef()
+	receive := func(timeout time.Duration) []byte {
+		packet := link.Read()
+		if packet == nil {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			if packet = link.ReadContext(ctx); packet == nil {
+				return nil
+			}
 		}
-	}()
-	return peer{listener: listener, deliver: func(data []byte) { injectPacket(link, data) }}
+		defer packet.DecRef()
+		return packet.ToView().ToSlice()
+	}
+	return peer{listener: listener, deliver: func(data []byte) { injectPacket(link, data) }, receive: receive}
 }
 
 // newLinuxPeerFactory uses a TUN device in a new network namespace, with the given TCP options turned off, or set as NAME=VALUE.
+// Linux processes a packet within deliver, so the next receive returns any answer that waits for no timer.
 func newLinuxPeerFactory(disabledOptions ...string) peerFactory {
-	return func(t *testing.T, output func([]byte)) peer {
+	return func(t *testing.T) peer {
 		testenv.RequireRoot(t)
 		var device *os.File
 		var listener net.Listener
@@ -101,16 +111,32 @@ func newLinuxPeerFactory(disabledOptions ...string) peerFactory {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { listener.Close(); device.Close() })
-		go func() {
-			for packet := make([]byte, testMTU); ; {
-				count, err := device.Read(packet)
-				if err != nil {
-					return
-				}
-				output(bytes.Clone(packet[:count]))
+		return peer{listener: listener, deliver: func(packet []byte) { _, _ = device.Write(packet) }, receive: newDeviceReader(t, device)}
+	}
+}
+
+// newDeviceReader returns a peer's receive. It also reads after its timeout, which can expire in a wait for a CPU.
+func newDeviceReader(t *testing.T, device *os.File) func(timeout time.Duration) []byte {
+	raw, err := device.SyscallConn()
+	if err != nil {
+		t.Fatal(err)
+	}
+	readBuffer := make([]byte, testMTU)
+	return func(timeout time.Duration) (packet []byte) {
+		read := func(descriptor uintptr) bool {
+			if size, err := unix.Read(int(descriptor), readBuffer); err == nil {
+				packet = bytes.Clone(readBuffer[:size])
 			}
-		}()
-		return peer{listener: listener, deliver: func(packet []byte) { _, _ = device.Write(packet) }}
+			return packet != nil
+		}
+		err := errors.Join(device.SetReadDeadline(time.Now().Add(timeout)), raw.Read(read))
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			err = raw.Control(func(descriptor uintptr) { read(descriptor) })
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return packet
 	}
 }
 

@@ -48,8 +48,7 @@ func TestHandshakeWithTwoInitialSequenceNumbers(t *testing.T) {
 				t.Parallel()
 				d := startDriver(t, newLinuxPeerFactory(), guestEndpoint.Port())
 				synAcks := d.splitHandshake()
-				d.incoming <- synAcks[firstIndex]
-				d.incoming <- synAcks[1-firstIndex]
+				d.incoming = append(d.incoming, synAcks[firstIndex], synAcks[1-firstIndex])
 				d.requireGreetingAndEcho(greeting)
 			})
 		}
