@@ -61,26 +61,28 @@ func (fleet *fakeFleet) crashAfterTransfers(transferCount uint64) {
 }
 
 func TestCrashWithoutANewTransferNeedsNoSearch(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 3)
-	var traceCount atomic.Int64
-	for _, gateway := range fleet.gateways {
-		gateway.onTrace.Store(new(func() { traceCount.Add(1) }))
-	}
-	fleet.crashAfterTransfers(7)
-	receive(t, fleet.conn.Done())
-	expectCode(t, fleet.conn.Err(), CodeGatewayLost)
-	if count := traceCount.Load(); count != 0 {
-		t.Errorf("the gateways received %d queries for the session, expected 0", count)
-	}
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 3)
+		var traceCount atomic.Int64
+		for _, gateway := range fleet.gateways {
+			gateway.onTrace.Store(new(func() { traceCount.Add(1) }))
+		}
+		fleet.crashAfterTransfers(7)
+		receive(t, fleet.conn.Done())
+		expectCode(t, fleet.conn.Err(), CodeGatewayLost)
+		if count := traceCount.Load(); count != 0 {
+			t.Errorf("the gateways received %d queries for the session, expected 0", count)
+		}
+	})
 }
 
 func TestCrashAfterANewTransferStartsASearch(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 3)
-	fleet.gateways[2].trace.Store(frame.TraceHeld)
-	fleet.crashAfterTransfers(8)
-	fleet.gateways[2].adoptSession()
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 3)
+		fleet.gateways[2].trace.Store(frame.TraceHeld)
+		fleet.crashAfterTransfers(8)
+		fleet.gateways[2].adoptSession()
+	})
 }
 
 // The destination answers before the transfer, and the source after it.
