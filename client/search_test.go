@@ -12,38 +12,41 @@ import (
 )
 
 func TestSearchFindsTheSessionOfALostGateway(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 4)
-	fleet.gateways[1].trace.Store(3)
-	fleet.gateways[3].trace.Store(frame.TraceHeld)
-	fleet.gateways[0].issueVerdict(true)
-	fleet.leg.reset()
-	fleet.gateways[3].adoptSession()
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 4)
+		fleet.gateways[1].trace.Store(3)
+		fleet.gateways[3].trace.Store(frame.TraceHeld)
+		fleet.gateways[0].issueVerdict(true)
+		fleet.leg.reset()
+		fleet.gateways[3].adoptSession()
+	})
 }
 
 func TestRetirementWaitsForEveryGatewayAndWarns(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 3)
-	fleet.gateways[2].isMute.Store(true)
-	fleet.gateways[0].issueVerdict(true)
-	fleet.leg.reset()
-	if line := receive(t, fleet.warnings); !strings.Contains(line, "a gateway that has taken over") {
-		t.Fatalf("logged %q, expected the warning of a search", line)
-	}
-	check(t, fleet.conn.Err())
-	fleet.gateways[2].isMute.Store(false)
-	receive(t, fleet.conn.Done())
-	expectCode(t, fleet.conn.Err(), CodeConnectionReset)
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 3)
+		fleet.gateways[2].isMute.Store(true)
+		fleet.gateways[0].issueVerdict(true)
+		fleet.leg.reset()
+		if line := receive(t, fleet.warnings); !strings.Contains(line, "a gateway that has taken over") {
+			t.Fatalf("logged %q, expected the warning of a search", line)
+		}
+		check(t, fleet.conn.Err())
+		fleet.gateways[2].isMute.Store(false)
+		receive(t, fleet.conn.Done())
+		expectCode(t, fleet.conn.Err(), CodeConnectionReset)
+	})
 }
 
 func TestCrashDoesNotWaitForAnUnreachableGateway(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 3)
-	fleet.gateways[2].isMute.Store(true)
-	fleet.gateways[0].issueVerdict(false)
-	fleet.leg.reset()
-	receive(t, fleet.conn.Done())
-	expectCode(t, fleet.conn.Err(), CodeGatewayLost)
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 3)
+		fleet.gateways[2].isMute.Store(true)
+		fleet.gateways[0].issueVerdict(false)
+		fleet.leg.reset()
+		receive(t, fleet.conn.Done())
+		expectCode(t, fleet.conn.Err(), CodeGatewayLost)
+	})
 }
 
 // setTransferCount gives the witnesses transferCount for the first gateway, which states 7 to the session.
@@ -56,41 +59,44 @@ func (fleet *fakeFleet) setTransferCount(transferCount uint64) {
 }
 
 func TestCrashWithoutANewTransferNeedsNoSearch(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 3)
-	var traceCount atomic.Int64
-	for _, gateway := range fleet.gateways {
-		gateway.onTrace.Store(new(func() { traceCount.Add(1) }))
-	}
-	fleet.setTransferCount(7)
-	fleet.gateways[0].issueVerdict(false)
-	fleet.leg.reset()
-	receive(t, fleet.conn.Done())
-	expectCode(t, fleet.conn.Err(), CodeGatewayLost)
-	if count := traceCount.Load(); count != 0 {
-		t.Errorf("the gateways received %d queries for the session, expected 0", count)
-	}
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 3)
+		var traceCount atomic.Int64
+		for _, gateway := range fleet.gateways {
+			gateway.onTrace.Store(new(func() { traceCount.Add(1) }))
+		}
+		fleet.setTransferCount(7)
+		fleet.gateways[0].issueVerdict(false)
+		fleet.leg.reset()
+		receive(t, fleet.conn.Done())
+		expectCode(t, fleet.conn.Err(), CodeGatewayLost)
+		if count := traceCount.Load(); count != 0 {
+			t.Errorf("the gateways received %d queries for the session, expected 0", count)
+		}
+	})
 }
 
 // A verdict would limit the search to shortSearchTimeout, which a busy machine can exceed.
 func TestSilenceAfterANewTransferStartsASearch(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 3)
-	fleet.gateways[2].trace.Store(frame.TraceHeld)
-	fleet.setTransferCount(8)
-	fleet.gateways[0].isDown.Store(true)
-	fleet.leg.reset()
-	fleet.gateways[2].adoptSession()
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 3)
+		fleet.gateways[2].trace.Store(frame.TraceHeld)
+		fleet.setTransferCount(8)
+		fleet.gateways[0].isDown.Store(true)
+		fleet.leg.reset()
+		fleet.gateways[2].adoptSession()
+	})
 }
 
 func TestRetirementStartsASearchDespiteAStaleTransferCount(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 3)
-	fleet.transferLimit.Store(1)
-	fleet.gateways[2].trace.Store(frame.TraceHeld)
-	fleet.gateways[0].issueVerdict(true)
-	fleet.leg.reset()
-	fleet.gateways[2].adoptSession()
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 3)
+		fleet.transferLimit.Store(1)
+		fleet.gateways[2].trace.Store(frame.TraceHeld)
+		fleet.gateways[0].issueVerdict(true)
+		fleet.leg.reset()
+		fleet.gateways[2].adoptSession()
+	})
 }
 
 func TestTransferLimitIsZeroIfARedirectMayBeMissing(t *testing.T) {
@@ -119,8 +125,7 @@ func TestTransferLimitIsZeroIfARedirectMayBeMissing(t *testing.T) {
 func TestSearchFindsASessionThatMovesDuringARound(t *testing.T) {
 	t.Parallel()
 	for name, sourceExits := range map[string]bool{"tombstone": false, "exit": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSubtestInBubble(t, name, func(t *testing.T) {
 			fleet := newFakeFleet(t, 3)
 			source, destination, denied := fleet.gateways[1], fleet.gateways[2], make(chan struct{})
 			isFirst := true
