@@ -32,6 +32,7 @@ type fakeFleet struct {
 	warnings lineWriter
 	// transferLimit, unless it is 0, is the lowest SessionQuery.TransferLimit that the first gateway has not reached.
 	transferLimit atomic.Uint64
+	hasSinglePage atomic.Bool
 
 	mutex    sync.Mutex
 	verdicts map[uint64]*ovgatev1.Signed
@@ -49,9 +50,18 @@ type fakeGateway struct {
 	isMute  atomic.Bool
 	// isDown withholds every answer, without a verdict.
 	isDown atomic.Bool
+	// isCutOff makes the gateway state that the holder has begun no transfer. silenceMs is in its answers to verdict queries.
+	isCutOff  atomic.Bool
+	silenceMs atomic.Uint32
+	// listDelay is the time.Duration before each answer with the list of gateways.
+	listDelay atomic.Int64
 }
 
 func newFakeFleet(t *testing.T, gatewayCount int) *fakeFleet {
+	return newFakeFleetWithOptions(t, gatewayCount, Options{})
+}
+
+func newFakeFleetWithOptions(t *testing.T, gatewayCount int, options Options) *fakeFleet {
 	fleet := &fakeFleet{fakeCluster: newFakeCluster(t), verdicts: map[uint64]*ovgatev1.Signed{}, warnings: make(lineWriter, 10)}
 	witnesses := &ovgatev1.Witnesses{}
 	fleet.mutex.Lock()
@@ -62,7 +72,8 @@ func newFakeFleet(t *testing.T, gatewayCount int) *fakeFleet {
 	fleet.mutex.Unlock()
 	first := fleet.gateways[0]
 	fleet.offer.Endpoint, fleet.offer.Incarnation = first.getEndpoint(), first.incarnation
-	results := fleet.startDial(t.Context(), fleet.newClient(Options{Logger: slog.New(slog.NewTextHandler(fleet.warnings, nil))}))
+	options.Logger = slog.New(slog.NewTextHandler(fleet.warnings, nil))
+	results := fleet.startDial(t.Context(), fleet.newClient(options))
 	var open ovgatev1.Open
 	fleet.leg = first.acceptMessage(frame.TypeOpen, &open)
 	fleet.key = (*[ed25519.PublicKeySize]byte)(open.AttachKey)
@@ -98,11 +109,14 @@ func (gateway *fakeGateway) describe(term uint32) *ovgatev1.Redirect {
 	return &ovgatev1.Redirect{Gateway: gateway.name, Incarnation: gateway.incarnation, Endpoint: gateway.getEndpoint(), Term: term}
 }
 
-// answerQuery lists one gateway in each answer, so that every search needs several pages.
+// answerQuery lists one gateway in each answer, so that a search needs several pages, unless hasSinglePage is set.
 func (gateway *fakeGateway) answerQuery(input []byte, _ net.Addr) []byte {
 	query, isSessionQuery := frame.ParseSessionQuery(input)
 	if onTrace := gateway.onTrace.Load(); onTrace != nil && len(query.SessionIDs) > 0 {
 		(*onTrace)()
+	}
+	if isSessionQuery && len(query.SessionIDs) == 0 {
+		time.Sleep(time.Duration(gateway.listDelay.Load()))
 	}
 	fleet := gateway.fleet
 	fleet.mutex.Lock()
@@ -115,9 +129,9 @@ func (gateway *fakeGateway) answerQuery(input []byte, _ net.Addr) []byte {
 	case verdict != nil, gateway.isDown.Load(), isSessionQuery && gateway.isMute.Load():
 		return []byte{}
 	case isVerdictQuery:
-		encoded, _ := frame.EncodeVerdictAnswer(&ovgatev1.VerdictAnswer{Incarnation: uint64(subject), Witness: gateway.incarnation, Verdict: fleet.verdicts[uint64(subject)]})
+		encoded, _ := frame.EncodeVerdictAnswer(&ovgatev1.VerdictAnswer{Incarnation: uint64(subject), Witness: gateway.incarnation, Verdict: fleet.verdicts[uint64(subject)], SilenceMs: gateway.silenceMs.Load()})
 		return frame.EncodeStreamAnswer(encoded)
-	case fleet.transferLimit.Load() != 0 && query.TransferLimit >= fleet.transferLimit.Load():
+	case fleet.transferLimit.Load() != 0 && query.TransferLimit >= fleet.transferLimit.Load(), gateway.isCutOff.Load() && query.TransferLimit > 0:
 		encoded, _ := frame.EncodeSessionAnswer(&ovgatev1.SessionAnswer{Witness: gateway.incarnation, KnowsHolder: true, IsBelowTransferLimit: true})
 		return frame.EncodeStreamAnswer(encoded)
 	}
@@ -126,8 +140,8 @@ func (gateway *fakeGateway) answerQuery(input []byte, _ net.Addr) []byte {
 		if fleet.verdicts[listed.incarnation] != nil || listed.incarnation == uint64(query.Holder) {
 			continue
 		}
-		if answer.GatewayCount == uint32(query.GatewayIndex) && len(query.SessionIDs) == 0 {
-			answer.Gateways = []*ovgatev1.GatewayAddress{{Incarnation: listed.incarnation, Endpoint: listed.getEndpoint()}}
+		if (answer.GatewayCount == uint32(query.GatewayIndex) || fleet.hasSinglePage.Load()) && len(query.SessionIDs) == 0 {
+			answer.Gateways = append(answer.Gateways, &ovgatev1.GatewayAddress{Incarnation: listed.incarnation, Endpoint: listed.getEndpoint()})
 		}
 		answer.GatewayCount, answer.GatewayDigest = answer.GatewayCount+1, 1000*answer.GatewayDigest+listed.incarnation
 	}

@@ -24,8 +24,8 @@ import (
 //
 // A gateway that passes a session on during a round either still has it when it answers, or has a new tombstone, or has exited.
 //
-// The first node ends the round, with a denial, if the holder has begun no transfer since its last Witnesses frame,
-// unless silence.needsFullSearch holds.
+// The first nodes end the round, with a denial, if the holder has begun no transfer since its last Witnesses frame.
+// silence.getWitnessQuorum says how many must agree.
 const (
 	// seedCount is the number of nodes that one round asks for the list.
 	seedCount = 3
@@ -43,13 +43,17 @@ type searchState struct {
 // searcher runs the successive rounds for the sessions of one holder. It belongs to one goroutine.
 type searcher struct {
 	monitor *monitor
+	// streams, unless it is nil, limits the TCP queries for the list.
+	streams *streamBudget
 	// terms has the highest term of each session's tombstones.
 	terms map[uint64]uint32
 	// responders has the endpoints of the gateways that have answered the last round.
 	responders []string
 	// timeout limits each query. It doubles after an incomplete round.
 	timeout time.Duration
-	// firstSeedCount is the number of seeds that a round asks at its start. It is 1 if the first has just answered a query.
+	// witnessQuorum is the number of seeds that must answer is_below_transfer_limit.
+	witnessQuorum int
+	// firstSeedCount is the number of seeds that a round asks at its start. It is witnessQuorum if the first has just answered a query.
 	firstSeedCount int
 	// onAnswer, if set, is called concurrently with each gateway that answers.
 	onAnswer func(*ovgatev1.GatewayAddress)
@@ -59,8 +63,8 @@ type searcher struct {
 type gatewayList struct {
 	digest   uint64
 	gateways []*ovgatev1.GatewayAddress
-	// isBelowTransferLimit is set instead if no session can have left the holder.
-	isBelowTransferLimit bool
+	// denyingWitness is 0, or the incarnation that has answered is_below_transfer_limit instead of a list.
+	denyingWitness uint64
 }
 
 func newCandidate(gateway *ovgatev1.GatewayAddress) *holder {
@@ -69,7 +73,7 @@ func newCandidate(gateway *ovgatev1.GatewayAddress) *holder {
 
 // searchSessions runs beside a watch's queries. A session stays with the watch until a gateway proves that it has it.
 func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
-	search := &searcher{monitor: monitor}
+	search := &searcher{monitor: monitor, streams: watch.streams}
 	if monitor.options.Failover {
 		search.onAnswer = func(gateway *ovgatev1.GatewayAddress) {
 			monitor.mutex.Lock()
@@ -89,6 +93,7 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 			ids         []uint64
 		)
 		query := frame.SessionQuery{Holder: model.IncarnationID(watch.incarnation), TransferLimit: math.MaxUint64}
+		search.witnessQuorum = 1
 		monitor.mutex.Lock()
 		startedAt, lastWitness, isRecentCrash := readClock(), watch.lastWitness, watch.hasCrashed
 		for c, silence := range watch.sessions {
@@ -98,6 +103,7 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 				connections, silences, ids = append(connections, c), append(silences, silence), append(ids, c.session.id)
 				search.recordTerm(c.session.id, c.session.holder.Load().term)
 				query.TransferLimit = min(query.TransferLimit, c.getTransferLimit(watch, silence))
+				search.witnessQuorum = max(search.witnessQuorum, silence.getWitnessQuorum(watch))
 			}
 		}
 		monitor.mutex.Unlock()
@@ -106,9 +112,12 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 		}
 		time.AfterFunc(shortSearchTimeout, watch.evidenceChanges.Notify)
 		seeds := connections[0].session.listSeeds()
+		if search.witnessQuorum > 1 && len(seeds) < 2*search.witnessQuorum {
+			query.TransferLimit = 0 // So few nodes may not make the quorum, and a full search costs no more.
+		}
 		search.firstSeedCount = seedCount
 		if roundCount++; roundCount%2 == 1 && lastWitness != "" {
-			seeds, search.firstSeedCount = append([]string{lastWitness}, seeds...), 1
+			seeds, search.firstSeedCount = append([]string{lastWitness}, seeds...), search.witnessQuorum
 		}
 		if isRecentCrash {
 			// Nothing answers there, and an empty list would wait for it until queryInterval.
@@ -140,7 +149,7 @@ func (c *connection) getTransferLimit(watch *watch, silence *silence) uint64 {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
 	// After a Redirect frame, the count is the previous holder's. A failover needs no transfer.
-	if conn.holder.Load().isUnconfirmed || !watch.isHolderOf(conn) || conn.failover != nil || silence.needsFullSearch(watch.hasCrashed) {
+	if conn.holder.Load().isUnconfirmed || !watch.isHolderOf(conn) || conn.failover != nil || silence.getWitnessQuorum(watch) == 0 {
 		return 0
 	}
 	return c.transferCount + 1
@@ -232,8 +241,8 @@ func (list *gatewayList) getGateways() []*ovgatev1.GatewayAddress {
 	return list.gateways
 }
 
-// fetchAnyList returns the first list with a gateway or isBelowTransferLimit, or else an empty one, or nil. It asks firstSeedCount
-// of the seeds at once, a further one after each failure, and seedCount in each queryInterval.
+// fetchAnyList returns the first list with a gateway or the denial that completes witnessQuorum, or else an empty list, or nil.
+// It asks firstSeedCount of the seeds at once, a further one after each failure, and seedCount in each queryInterval.
 func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQuery, seeds []string) (emptyList *gatewayList) {
 	ctx, cancel := context.WithTimeout(ctx, search.timeout)
 	defer cancel()
@@ -241,18 +250,28 @@ func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQue
 	askSeeds := func(count int) {
 		for ; count > 0 && len(seeds) > 0; count, seeds = count-1, seeds[1:] {
 			pendingCount++
-			go func(endpoint string) { results <- search.monitor.fetchList(ctx, query, endpoint) }(seeds[0])
+			go func(endpoint string) { results <- search.fetchList(ctx, query, endpoint) }(seeds[0])
 		}
 	}
+	var denyingWitnesses []uint64
 	askSeeds(search.firstSeedCount)
 	for ticks := time.Tick(queryInterval); pendingCount > 0; {
 		select {
 		case list := <-results:
-			if list != nil && (len(list.gateways) > 0 || list.isBelowTransferLimit) {
+			pendingCount--
+			switch {
+			case list == nil:
+			case len(list.gateways) > 0:
 				return list
-			}
-			if pendingCount--; list != nil {
+			case list.denyingWitness == 0:
 				emptyList = list
+			case !slices.Contains(denyingWitnesses, list.denyingWitness):
+				if denyingWitnesses = append(denyingWitnesses, list.denyingWitness); len(denyingWitnesses) >= search.witnessQuorum {
+					return list
+				}
+				if len(denyingWitnesses)+pendingCount >= search.witnessQuorum {
+					continue
+				}
 			}
 			askSeeds(1)
 		case <-ticks:
@@ -266,12 +285,12 @@ func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQue
 }
 
 // fetchList returns nil unless the node at endpoint gives a whole list.
-func (monitor *monitor) fetchList(ctx context.Context, query frame.SessionQuery, endpoint string) *gatewayList {
+func (search *searcher) fetchList(ctx context.Context, query frame.SessionQuery, endpoint string) *gatewayList {
 	for list := (&gatewayList{}); ; query.GatewayIndex = uint16(len(list.gateways)) {
-		answer := monitor.exchangeSessionQuery(ctx, query, endpoint)
+		answer := search.monitor.exchangeSessionQuery(ctx, query, endpoint, search.streams)
 		switch {
 		case answer.GetIsBelowTransferLimit():
-			return &gatewayList{isBelowTransferLimit: true}
+			return &gatewayList{denyingWitness: answer.Witness}
 		case answer == nil, list.gateways != nil && answer.GatewayDigest != list.digest:
 			return nil
 		case len(answer.Gateways) == 0 && (answer.GatewayCount > 0 || !answer.KnowsHolder):
@@ -298,7 +317,7 @@ func (search *searcher) queryGateway(ctx context.Context, query frame.SessionQue
 			defer func() { <-slots }()
 			ctx, cancel := context.WithTimeout(ctx, search.timeout)
 			defer cancel()
-			if answer := search.monitor.exchangeSessionQuery(ctx, batch, endpoint); len(answer.GetTraces()) == len(batch.SessionIDs) {
+			if answer := search.monitor.exchangeSessionQuery(ctx, batch, endpoint, nil); len(answer.GetTraces()) == len(batch.SessionIDs) {
 				onAnswer(batchIndex, answer)
 			} else {
 				fail()
@@ -310,8 +329,8 @@ func (search *searcher) queryGateway(ctx context.Context, query frame.SessionQue
 }
 
 // exchangeSessionQuery returns nil if no answer arrives before the end of ctx. It sends a datagram, and also uses
-// TCP if that fails or has no answer within recoveryDelay. Behind a proxy it uses only TCP.
-func (monitor *monitor) exchangeSessionQuery(ctx context.Context, sessionQuery frame.SessionQuery, endpoint string) *ovgatev1.SessionAnswer {
+// TCP if that fails or has no answer within recoveryDelay, and streams allows it. Behind a proxy it uses only TCP.
+func (monitor *monitor) exchangeSessionQuery(ctx context.Context, sessionQuery frame.SessionQuery, endpoint string, streams *streamBudget) *ovgatev1.SessionAnswer {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	encoded := sessionQuery.Encode()
@@ -322,7 +341,7 @@ func (monitor *monitor) exchangeSessionQuery(ctx context.Context, sessionQuery f
 	go func() {
 		answers <- monitor.sendSessionQuery(ctx, query{transportDatagram, endpoint}, frame.PadQuery(encoded))
 	}()
-	pendingCount := 2
+	pendingCount := 1
 	select {
 	case answer := <-answers:
 		if pendingCount--; answer != nil {
@@ -330,7 +349,10 @@ func (monitor *monitor) exchangeSessionQuery(ctx context.Context, sessionQuery f
 		}
 	case <-time.After(recoveryDelay):
 	}
-	go func() { answers <- monitor.sendSessionQuery(ctx, query{transportStream, endpoint}, encoded) }()
+	if streams.allowWitnessQuery() {
+		pendingCount++
+		go func() { answers <- monitor.sendSessionQuery(ctx, query{transportStream, endpoint}, encoded) }()
+	}
 	for range pendingCount {
 		if answer := <-answers; answer != nil {
 			return answer

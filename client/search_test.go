@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -76,7 +77,61 @@ func TestCrashWithoutANewTransferNeedsNoSearch(t *testing.T) {
 	})
 }
 
-// A verdict would limit the search to shortSearchTimeout, which a busy machine can exceed.
+func TestCrashAfterANewTransferStartsASearch(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 3)
+		fleet.gateways[2].trace.Store(frame.TraceHeld)
+		fleet.setTransferCount(8)
+		fleet.gateways[0].issueVerdict(false)
+		fleet.leg.reset()
+		fleet.gateways[2].adoptSession()
+	})
+}
+
+// endFirstProcess closes the first gateway's sockets without a verdict. The others have missed its heartbeat.
+func (fleet *fakeFleet) endFirstProcess() {
+	for _, witness := range fleet.gateways {
+		witness.silenceMs.Store(uint32(minWitnessSilence.Milliseconds()))
+	}
+	fleet.gateways[0].listener.Close()
+	fleet.leg.reset()
+}
+
+func TestKilledProcessWithoutATransferNeedsNoSearch(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 8)
+		var traceCount atomic.Int64
+		for _, gateway := range fleet.gateways {
+			gateway.onTrace.Store(new(func() { traceCount.Add(1) }))
+		}
+		fleet.transferLimit.Store(1)
+		fleet.endFirstProcess()
+		receive(t, fleet.conn.Done())
+		expectCode(t, fleet.conn.Err(), CodeGatewayLost)
+		if count := traceCount.Load(); count != 0 {
+			t.Errorf("the gateways received %d queries for the session, expected 0", count)
+		}
+	})
+}
+
+// The seeds are random, so each of the 20 runs may ask the two witnesses first.
+func TestTwoCutOffWitnessesDoNotHideAnExitedGatewaysTransfer(t *testing.T) {
+	for index := range 20 {
+		runSubtestInBubble(t, fmt.Sprint(index), func(t *testing.T) {
+			fleet := newFakeFleet(t, 8)
+			fleet.hasSinglePage.Store(true)
+			fleet.gateways[1].isCutOff.Store(true)
+			fleet.gateways[2].isCutOff.Store(true)
+			for _, slow := range fleet.gateways[3:] {
+				slow.listDelay.Store(int64(10 * time.Millisecond))
+			}
+			fleet.gateways[7].trace.Store(frame.TraceHeld)
+			fleet.endFirstProcess()
+			fleet.gateways[7].adoptSession()
+		})
+	}
+}
+
 func TestSilenceAfterANewTransferStartsASearch(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		fleet := newFakeFleet(t, 3)
@@ -108,12 +163,12 @@ func TestTransferLimitIsZeroIfARedirectMayBeMissing(t *testing.T) {
 		hasCrashed bool
 		expected   uint64
 	}{
-		"silence":                   {silence{heardAt: heardAt}, false, 8},
-		"crash":                     {silence{heardAt: heardAt, lostAt: heardAt + 4*time.Second}, true, 8},
-		"refusal without a verdict": {silence{heardAt: heardAt, lostAt: heardAt, isRefusedAfterReset: true}, false, 0},
-		"absence":                   {silence{heardAt: heardAt, lostAt: heardAt + minAbsence}, true, 0},
-		"route change":              {silence{cause: causeRouteChange}, true, 0},
-		"reported by a gateway":     {silence{search: searchState{wasFound: true}}, true, 0},
+		"silence":                 {silence{heardAt: heardAt}, false, 8},
+		"crash":                   {silence{heardAt: heardAt, lostAt: heardAt + 4*time.Second}, true, 8},
+		"refusal after a silence": {silence{heardAt: heardAt, lostAt: heardAt}, false, 0},
+		"absence":                 {silence{heardAt: heardAt, lostAt: heardAt + minAbsence}, true, 0},
+		"route change":            {silence{cause: causeRouteChange}, true, 0},
+		"reported by a gateway":   {silence{search: searchState{wasFound: true}}, true, 0},
 	} {
 		if limit := c.getTransferLimit(&watch{holder: holder{incarnation: 1}, hasCrashed: test.hasCrashed}, &test.silence); limit != test.expected {
 			t.Errorf("%s: the limit is %d, expected %d", name, limit, test.expected)

@@ -76,7 +76,9 @@ The objection to the flag was a missed heartbeat. So the first transfer of a ser
 | One gateway is cut off. The holder gets SIGTERM while the clients' network is down, and exits within 150 ms. | 32 of 96 sessions lost, in 11 of 12 runs; none in 12 runs with the fix | That witness had no verdict, and a count less than 5 s old. Its denial counted both after the retirement and after a refused connection. | The client accepts such a denial only with the verdict on a crash, and not if it was away. |
 | A control node is frozen with a full socket buffer. The holder transfers its sessions and is killed. | A wrong answer in both runs, and 3 of 12 sessions lost in one; neither in 3 runs with the fix | The node read old heartbeats as new, and kept that count with the verdict. | After 2 s without a heartbeat, a count is valid only once heartbeats have arrived for 1 s. |
 
-What remains is a holder that begins its first transfer while it is cut off from that witness, and crashes within 2 s of the cut, before a client that was not away has the Redirect. Whole searches still follow a crash during a drain, clients that have asked for failover, and a killed process whose kernel refuses connections. The last costs each gateway one query for each client of that process.
+What remains is a holder that begins its first transfer while it is cut off from that witness, and crashes within 2 s of the cut, before a client that was not away has the Redirect. Whole searches still follow a crash during a drain, and clients that have asked for failover.
+
+The first fix also brought them back for a killed process, whose clients are reset before the verdict. With 18,800 such clients and 32 gateways, that had filled three client machines' links. So there the counts of three witnesses must agree, and any one's list starts the whole search. With fewer than six known nodes it is made anyway.
 
 ## A rejecting firewall
 
