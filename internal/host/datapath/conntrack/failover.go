@@ -147,7 +147,9 @@ func (table *Table) CommitFailover(claimant model.IncarnationID, query model.Fai
 	hasVerdict func(model.IncarnationID) bool,
 ) (result model.FailoverResult, encoded []byte) {
 	present := table.fences[query.Connection]
-	if queryEpoch == runningEpoch && present.isVerified && present.session == query.Session && present.holder == claimant && present.term == commit.Term {
+	// A tombstone's claim can have the same holder and term, but it leaves no record.
+	isRepetition := present.session == query.Session && present.holder == claimant && present.term == commit.Term && table.findFailoverRecord(query.Connection) != nil
+	if queryEpoch == runningEpoch && isRepetition {
 		return model.FailoverResult{Outcome: model.FailoverGranted, Holder: claimant, Term: commit.Term}, nil
 	}
 	if result = table.QueryFailover(query, queryEpoch, runningEpoch, hasVerdict); result.Outcome != model.FailoverAvailable {

@@ -132,6 +132,21 @@ func TestGrantRestartsTheFailoverTimeout(t *testing.T) {
 	}
 }
 
+// A gateway reads the record, its tombstone resets the guest at the record's expiry, and it then commits the term of that reset.
+func TestGrantOfAResetIsNoGrantOfAFailover(t *testing.T) {
+	table := newFailoverTable()
+	record := table.queryRecord()
+	table.ExpireFailovers(table.hasVerdict, time.Second)
+	table.ExpireFailovers(table.hasVerdict, time.Second+model.FailoverTimeout)
+	table.claim.Term, table.claim.IsOrphan, table.claim.Progress = record.Term+1, true, nil
+	if result, _ := table.ApplyClaim(firstSuccessor, table.claim, failoverEpoch, failoverEpoch); result.Outcome != model.ClaimGranted {
+		t.Fatalf("the outcome of the tombstone's claim is %d, expected %d", result.Outcome, model.ClaimGranted)
+	}
+	if outcome := table.commitRecord(firstSuccessor, record, failoverEpoch); outcome != model.FailoverNoRecord {
+		t.Errorf("the outcome of the commit is %d, expected %d", outcome, model.FailoverNoRecord)
+	}
+}
+
 // The state file predates the grant of a failover, so the restarted agent must not grant the lost holder's transfer.
 func TestClaimAfterAFailoverNeedsAVerifiedFence(t *testing.T) {
 	table := newFailoverTable()
