@@ -238,6 +238,18 @@ func (s *relay) freezeLegs() {
 	}
 }
 
+// hasEndedInFreeze reports whether the session is frozen, and a FIN or a RST waits in a socket that does not move with it.
+func (s *relay) hasEndedInFreeze() bool {
+	t := s.transit
+	if t == nil || t.phase != phaseFrozen || t.local != nil || t.client.Descriptor() < 0 {
+		return false
+	}
+	descriptors := []unix.PollFd{{Fd: int32(t.client.Descriptor()), Events: unix.POLLRDHUP}}
+	// Without a timeout, the call fails only for a pending signal when it has no event.
+	count, err := unix.Poll(descriptors, 0)
+	return err == nil && count > 0
+}
+
 // exportIdentity returns the part of a snapshot that a failover ticket has too.
 func (s *relay) exportIdentity() *ovgatev1.SessionSnapshot {
 	request, target := &s.request, *s.getTarget()

@@ -240,13 +240,21 @@ func (loop *Loop) HandleTransferMessage(sender model.IncarnationID, key transfer
 		case *ovgatev1.TransferMessage_Store:
 			all.storeSession(sender, key, body.Store)
 		case *ovgatev1.TransferMessage_Step:
-			all.table.HandleMessage(sender, transfer.DecodeMessage(key, body.Step))
+			all.handleStep(sender, transfer.DecodeMessage(key, body.Step))
 		case *ovgatev1.TransferMessage_GuestPacket:
 			all.acceptForwardedPacket(key, body.GuestPacket)
 		case *ovgatev1.TransferMessage_ClientLoss:
 			all.acceptClientLoss(key, body.ClientLoss)
 		}
 	})
+}
+
+// handleStep commits no session whose client's connection has ended: that client may never resend the bytes that its socket still holds.
+func (all *transfers) handleStep(sender model.IncarnationID, message transfer.Message) {
+	if h := all.holdings[message.Key]; message.Kind == transfer.KindStored && h != nil && h.session != nil && h.session.hasEndedInFreeze() {
+		h.session.cancelTransfer()
+	}
+	all.table.HandleMessage(sender, message)
 }
 
 // NotifyVerdict follows each verdict on another gateway.

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -100,7 +101,7 @@ func storeSession(t testing.TB) *transferLoop {
 }
 
 func (loop *transferLoop) receiveStep(kind transfer.MessageKind) {
-	loop.transfers.table.HandleMessage(otherGateway, transfer.Message{Kind: kind, Key: loop.key, Attempt: loop.store.Attempt})
+	loop.transfers.handleStep(otherGateway, transfer.Message{Kind: kind, Key: loop.key, Attempt: loop.store.Attempt})
 	loop.finishIteration(0)
 }
 
@@ -177,6 +178,31 @@ func TestFrozenSessionStandsStillUntilItsTimeout(t *testing.T) {
 	loop.answerPackets()
 	if last := loop.fleet.messages[len(loop.fleet.messages)-1]; string(loop.peer.written) != "hello!" || last.GetStep().GetKind() != ovgatev1.TransferStepKind_TRANSFER_STEP_KIND_CANCEL {
 		t.Errorf("the guest has %q and the last message is %v, expected hello! and a cancellation", loop.peer.written, last)
+	}
+}
+
+func TestClientThatEndsDuringTheFreezeKeepsItsLastBytes(t *testing.T) {
+	loop, s, client := freezeSession(t)
+	frames := frame.AppendOffset(append(frame.AppendHeader(nil, frame.TypeData, 1), '!'), frame.TypeFin, 6)
+	_, err := client.Conn.Write(client.encryptRecord(t, frames))
+	requireSuccess(t, errors.Join(err, client.Close()))
+	loop.receiveStep(transfer.KindStored)
+	loop.runTasks()
+	loop.handleQueuedEvents()
+	loop.advanceTime(time.Second)
+	loop.answerPackets()
+	if string(loop.peer.written) != "hello!" || !s.machine.ToGuest.HasFin() || !slices.Equal(loop.fleet.results, []TransferResult{TransferCanceled}) {
+		t.Fatalf("the guest has %q, HasFin is %t and the results are %v, expected hello!, true and a cancellation", loop.peer.written, s.machine.ToGuest.HasFin(), loop.fleet.results)
+	}
+
+	// The next attempt has no connection that could end.
+	loop.fleet.messages = nil
+	s.prepareTransfer(otherGateway)
+	loop.finishIteration(0)
+	loop.store = loop.fleet.messages[0].GetStore()
+	loop.receiveStep(transfer.KindStored)
+	if upload := loop.store.Session.Streams.ToGuest.Receiver; upload.Offset != 6 || !upload.HasFin || !s.isLeaving() {
+		t.Errorf("the second snapshot has the upload %v and isLeaving is %t, expected 6 bytes, a FIN and true", upload, s.isLeaving())
 	}
 }
 
