@@ -190,6 +190,22 @@ func (state *State) findTotals(at time.Time) (encoded []byte, actual *timestampp
 	return state.getEncodedTotals(checkpoints), timestamppb.New(getHourStart(hour))
 }
 
+// findEmptyTotals takes a time for which findTotals has none. It returns the latest earlier one whose totals would not
+// have been deleted by now, so that nothing was counted before it, or nil.
+func findEmptyTotals(at, now time.Time) *timestamppb.Timestamp {
+	year, month, day := at.UTC().Date()
+	for _, period := range []struct{ startHour, retention int64 }{
+		{getHour(at), hourlyRetention},
+		{getHour(time.Date(year, month, day, 0, 0, 0, 0, time.UTC)), dailyRetention},
+		{getHour(time.Date(year, month, 1, 0, 0, 0, 0, time.UTC)), monthlyRetention},
+	} {
+		if getHour(now)-period.startHour <= period.retention {
+			return timestamppb.New(getHourStart(period.startHour))
+		}
+	}
+	return nil
+}
+
 // UsageQuery has what a GetUsageResponse needs of a State, so that Evaluate holds no lock while it decodes.
 type UsageQuery struct {
 	since, until           *timestamppb.Timestamp
@@ -207,8 +223,9 @@ func (state *State) NewUsageQuery(tenant string, request *ovgatev1.GetUsageReque
 	end := now
 	if request.Until != nil && request.Until.AsTime().Before(now) {
 		end = request.Until.AsTime()
-		if query.endTotals, query.until = state.findTotals(end); query.until == nil {
-			return nil, NewError(connect.CodeInvalidArgument, "until is %s, but the store has no totals for that or an earlier time", end.Format(time.RFC3339))
+		query.endTotals, query.until = state.findTotals(end)
+		if query.until = cmp.Or(query.until, findEmptyTotals(end, now)); query.until == nil {
+			return nil, NewError(connect.CodeInvalidArgument, "until is %s, but the store keeps totals only for %d days", end.Format(time.RFC3339), monthlyRetention/24)
 		}
 	} else {
 		query.endTotals = state.getEncodedTotals(state.GetUsageIndex().GetCheckpoints())

@@ -82,6 +82,29 @@ func TestUsageLevelsOffAndCoversTheStatedPeriod(t *testing.T) {
 	requireCode(t, "a period before all totals", err, connect.CodeInvalidArgument)
 }
 
+func TestUsageBeforeTheFirstTotalsIsZero(t *testing.T) {
+	getTime := func(month time.Month, day, hour int) time.Time {
+		return time.Date(2027, month, day, hour, 0, 0, 0, time.UTC)
+	}
+	start := getTime(time.January, 10, 6)
+	for name, test := range map[string]struct{ now, until, expected time.Time }{
+		"in the first hour":    {start.Add(40 * time.Minute), start.Add(30 * time.Minute), start},
+		"before that hour":     {start.Add(40 * time.Minute), start.Add(-90 * time.Minute), getTime(time.January, 10, 4)},
+		"deleted hourly total": {getTime(time.January, 20, 0), start.Add(5 * time.Hour), getTime(time.January, 10, 0)},
+		"deleted daily total":  {getTime(time.March, 20, 0), getTime(time.January, 20, 5), getTime(time.January, 1, 0)},
+	} {
+		transaction := newUsageState(t)
+		for sequence, at := 1, start; at.Before(test.now); sequence, at = sequence+1, at.Add(time.Hour) {
+			requireCode(t, "a batch", transaction.AddUsage(newUsageBatch(sequence, &ovgatev1.Usage{Tenant: "red", SessionCount: 1}), true, at), success)
+			transaction = transaction.Begin()
+		}
+		response := queryUsage(t, transaction.State, "red", &ovgatev1.GetUsageRequest{Until: timestamppb.New(test.until)}, nil, test.now)
+		if until := response.Until.AsTime(); !until.Equal(test.expected) || response.Rows[0].SessionCount != 0 {
+			t.Errorf("%s: %d sessions until %s, expected 0 until %s", name, response.Rows[0].SessionCount, until, test.expected)
+		}
+	}
+}
+
 func TestUsageOfADeletedTenantStaysApart(t *testing.T) {
 	transaction, now := newUsageState(t), time.Now()
 	requireCode(t, "the tenant", transaction.CreateTenant("blue"), success)
