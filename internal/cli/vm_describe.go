@@ -37,7 +37,7 @@ func (app *application) describeVM(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	vms, err := app.findVMs(ctx, &ovgatev1.ListVMsRequest{Name: name})
+	vms, err := app.findVMs(ctx, &ovgatev1.ListVMsRequest{Name: history.Vm})
 	if err != nil {
 		return err
 	}

@@ -121,6 +121,9 @@ func TestMigrationIsListedAndIsNoProblem(t *testing.T) {
 	if only := migrations[0]; only.From != "host-0" || only.To != "host-1" || only.Pause < pause.Milliseconds()/2 || only.Stall == 0 || only.SessionCount != 2 {
 		t.Errorf("the migration is %+v, expected 2 sessions, a pause of %v from host-0 to host-1, and a stall", only, pause)
 	}
+	if exact, upper := cluster.RunOvgate("vm", "describe", "web"), cluster.RunOvgate("vm", "describe", "WEB"); upper != exact {
+		t.Errorf("the description of WEB is %q, expected that of web: %q", upper, exact)
+	}
 	cluster.RunSim("vm", "create", "other")
 	limited := strings.TrimSpace(cluster.RunOvgate("token", "create", "--tenant", "demo", "--vm", "other"))
 	if _, err := runWithToken(cluster, limited, "vm", "describe", "web"); !strings.Contains(fmt.Sprint(err), "not_found") {

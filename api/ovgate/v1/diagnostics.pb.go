@@ -395,8 +395,10 @@ type ListMigrationsResponse struct {
 	// Newest first.
 	Migrations          []*Migration `protobuf:"bytes,1,rep,name=migrations,proto3" json:"migrations,omitempty"`
 	UnreachableGateways []string     `protobuf:"bytes,2,rep,name=unreachable_gateways,json=unreachableGateways,proto3" json:"unreachable_gateways,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The VM's registered name, which may differ from the request's in case.
+	Vm            string `protobuf:"bytes,3,opt,name=vm,proto3" json:"vm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListMigrationsResponse) Reset() {
@@ -441,6 +443,13 @@ func (x *ListMigrationsResponse) GetUnreachableGateways() []string {
 		return x.UnreachableGateways
 	}
 	return nil
+}
+
+func (x *ListMigrationsResponse) GetVm() string {
+	if x != nil {
+		return x.Vm
+	}
+	return ""
 }
 
 type ListVMMigrationsRequest struct {
@@ -562,12 +571,13 @@ const file_ovgate_v1_diagnostics_proto_rawDesc = "" +
 	"\bstall_us\x18\b \x01(\x04R\astallUs\"?\n" +
 	"\x15ListMigrationsRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02vm\x18\x02 \x01(\tR\x02vm\"\x81\x01\n" +
+	"\x02vm\x18\x02 \x01(\tR\x02vm\"\x91\x01\n" +
 	"\x16ListMigrationsResponse\x124\n" +
 	"\n" +
 	"migrations\x18\x01 \x03(\v2\x14.ovgate.v1.MigrationR\n" +
 	"migrations\x121\n" +
-	"\x14unreachable_gateways\x18\x02 \x03(\tR\x13unreachableGateways\".\n" +
+	"\x14unreachable_gateways\x18\x02 \x03(\tR\x13unreachableGateways\x12\x0e\n" +
+	"\x02vm\x18\x03 \x01(\tR\x02vm\".\n" +
 	"\x17ListVMMigrationsRequest\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\"P\n" +
 	"\x18ListVMMigrationsResponse\x124\n" +

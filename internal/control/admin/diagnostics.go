@@ -15,8 +15,8 @@ import (
 
 const maxListedMigrationCount = 20
 
-// findLocation returns the location of a VM that the caller may reach, directly or as a backend of serviceName, which may be empty.
-func (server *Server) findLocation(ctx context.Context, tenant, serviceName, name string) (*ovgatev1.Location, error) {
+// findVM returns a VM that the caller may reach, directly or as a backend of serviceName, which may be empty.
+func (server *Server) findVM(ctx context.Context, tenant, serviceName, name string) (*ovgatev1.StoredVM, error) {
 	var vm *ovgatev1.StoredVM
 	var resolveErr error
 	err := server.readTenant(ctx, tenant, func(state *directory.State, tenant string) {
@@ -29,12 +29,12 @@ func (server *Server) findLocation(ctx context.Context, tenant, serviceName, nam
 			vm, resolveErr = state.ResolveVM(caller, tenant, name)
 		}
 	})
-	return vm.GetLocation(), cmp.Or(err, resolveErr)
+	return vm, cmp.Or(err, resolveErr)
 }
 
 // CheckHostPath implements AdminService.
 func (server *Server) CheckHostPath(ctx context.Context, request *ovgatev1.CheckHostPathRequest) (*ovgatev1.CheckHostPathResponse, error) {
-	location, err := server.findLocation(ctx, request.Tenant, request.Service, request.Vm)
+	vm, err := server.findVM(ctx, request.Tenant, request.Service, request.Vm)
 	if err != nil {
 		return nil, err
 	}
@@ -42,31 +42,31 @@ func (server *Server) CheckHostPath(ctx context.Context, request *ovgatev1.Check
 	server.callGateways(ctx, func(registration *ovgatev1.Registration) bool {
 		return registration.Incarnation == request.Incarnation
 	}, func(ctx context.Context, _ *ovgatev1.Registration, client ovgatev1connect.GatewayServiceClient) (err error) {
-		answer, err = client.ProbeHost(ctx, &ovgatev1.ProbeHostRequest{Endpoint: location.Endpoint})
+		answer, err = client.ProbeHost(ctx, &ovgatev1.ProbeHostRequest{Endpoint: vm.Location.GetEndpoint()})
 		return err
 	})
 	if answer == nil {
 		return nil, directory.NewError(connect.CodeAborted, "the gateway did not answer the control node, or is too old to probe a host")
 	}
-	return &ovgatev1.CheckHostPathResponse{Host: location.Host, RoundTripUs: answer.RoundTripUs}, nil
+	return &ovgatev1.CheckHostPathResponse{Host: vm.Location.GetHost(), RoundTripUs: answer.RoundTripUs}, nil
 }
 
 // ListMigrations implements AdminService.
 func (server *Server) ListMigrations(ctx context.Context, request *ovgatev1.ListMigrationsRequest) (*ovgatev1.ListMigrationsResponse, error) {
-	location, err := server.findLocation(ctx, request.Tenant, "", request.Vm)
+	vm, err := server.findVM(ctx, request.Tenant, "", request.Vm)
 	if err != nil {
 		return nil, err
 	}
 	var mutex sync.Mutex
 	var parts []*ovgatev1.Migration
 	failed := server.callGateways(ctx, selectGateways(""), func(ctx context.Context, _ *ovgatev1.Registration, client ovgatev1connect.GatewayServiceClient) error {
-		answer, err := client.ListVMMigrations(ctx, &ovgatev1.ListVMMigrationsRequest{VmId: location.VmId})
+		answer, err := client.ListVMMigrations(ctx, &ovgatev1.ListVMMigrationsRequest{VmId: vm.Location.GetVmId()})
 		mutex.Lock()
 		defer mutex.Unlock()
 		parts = append(parts, answer.GetMigrations()...)
 		return err
 	})
-	return &ovgatev1.ListMigrationsResponse{Migrations: mergeMigrations(parts), UnreachableGateways: failed}, nil
+	return &ovgatev1.ListMigrationsResponse{Migrations: mergeMigrations(parts), UnreachableGateways: failed, Vm: vm.Name}, nil
 }
 
 // mergeMigrations combines what several event loops have seen of each resume.
