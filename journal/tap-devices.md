@@ -74,6 +74,15 @@ The configuration file alone left a domain without a chain if the file was inval
 | Record every range forever | A former range that is given to a real network would stay unreachable for the domains that no agent follows. The record shrinks once the agent knows every gateway. |
 | A fixed path under `/run` | It needs no `data-dir`, but a reboot removes it, and an invalid file then keeps the agent from writing it again. |
 
+The record is only as recent as that host's agent, and is missing if the agent has never run or the hook cannot find its `data-dir`. The offer turned out to need no new field: it already has the gateways' registrations and recent verdicts, also from 19bcf43, and is written again whenever they change. So the hook adds each of their addresses that no other prefix contains.
+
+| Option | Result |
+| --- | --- |
+| Refuse an arrival without a record | It would stop the evacuation to a host whose agent is not yet installed, and miss the outdated record. |
+| The offer's addresses (chosen) | With 250 of them the kernel's replies overflowed the netlink socket, and 120 fitted. The agent's own chain had the same fault for a large fleet with a former range, so rules are now added 32 at a time. |
+
+The offer does not name the address of a moved session whose first gateway ended over 10 minutes ago. That matters only if the address is of a former range.
+
 Deleting the second MAC address was a mistake. The bridges of a 19bcf43 host drop only the frames for 02:6f:76:67:01:01, so a guest that had learned the other address on an upgraded host was flooded there, which it was not between two hosts of 19bcf43. Redirected guests see that address again. A guest with only a default route still sends to its router on such a host, as it does in 19bcf43 alone.
 
 A hot-plugged interface is still open. A rule in the `bridge` family would cover it without naming a device, but only on Linux bridges, and it would have to tell a domain's TAP device from a bridged port of the API and from that port's guests. It was not built.

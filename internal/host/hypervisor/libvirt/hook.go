@@ -7,6 +7,9 @@ import (
 	"io/fs"
 	"net/netip"
 
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
 )
 
@@ -45,11 +48,12 @@ func (hook Hook) Run(operation string, input io.Reader) error {
 			return nil
 		}
 	}
+	ranges := redirect.Ranges{Prefixes: hook.IngressRanges}.AddPrefixes(recorded).AddAddresses(listGatewayAddresses(parsed.decodeOffer()))
 	interfaces, _ := parsed.findInterfaces() // A domain may have no TAP device.
 	for _, described := range interfaces {
 		guest := redirect.Interface{DeviceIndex: int(described.DeviceIndex)}
 		if operation == "started" {
-			err = guest.AddDropChain(redirect.Ranges{Prefixes: hook.IngressRanges}.AddPrefixes(recorded))
+			err = guest.AddDropChain(ranges)
 		} else if hasOffer && !hook.AcceptsPersistentTAPs {
 			err = guest.CheckTransient()
 		}
@@ -58,4 +62,30 @@ func (hook Hook) Run(operation string, input io.Reader) error {
 		}
 	}
 	return recordErr
+}
+
+// listGatewayAddresses returns the ingress addresses that the source's agent knew. offer may be nil.
+// No signature is verified, since an address only adds a drop rule to the domain's own devices.
+func listGatewayAddresses(offer *ovgatev1.DomainOffer) (addresses []netip.Addr) {
+	addAddress := func(signed *ovgatev1.Signed, document gatewayDocument) {
+		if proto.Unmarshal(signed.GetPayload(), document) == nil {
+			if address, err := netip.ParseAddr(document.GetIngressAddress()); err == nil {
+				addresses = append(addresses, address)
+			}
+		}
+	}
+	gateways := offer.GetTransfer().GetGateways()
+	for _, signed := range gateways.GetRegistrations() {
+		addAddress(signed, &ovgatev1.Registration{})
+	}
+	for _, signed := range gateways.GetVerdicts() {
+		addAddress(signed, &ovgatev1.Verdict{})
+	}
+	return addresses
+}
+
+// gatewayDocument is a Registration or a Verdict.
+type gatewayDocument interface {
+	proto.Message
+	GetIngressAddress() string
 }

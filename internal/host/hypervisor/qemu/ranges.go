@@ -3,7 +3,6 @@ package qemu
 import (
 	"errors"
 	"net/netip"
-	"slices"
 
 	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
 	"github.com/ovgate/ovgate/internal/util/wait"
@@ -14,12 +13,7 @@ var errDeviceClosed = errors.New("the process has closed a TAP device that is st
 // SetGatewayAddresses makes the followers redirect addresses besides Config.IngressRanges, since a gateway
 // keeps its lease when the ranges are replaced. isComplete is set once the agent knows every gateway.
 func (set *Set) SetGatewayAddresses(addresses []netip.Addr, isComplete bool) {
-	ranges := redirect.Ranges{Prefixes: slices.Clone(set.IngressRanges), IsComplete: isComplete}
-	for _, address := range slices.SortedFunc(slices.Values(addresses), netip.Addr.Compare) {
-		if address.Is4() && !slices.ContainsFunc(ranges.Prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) }) {
-			ranges.Prefixes = append(ranges.Prefixes, netip.PrefixFrom(address, address.BitLen()))
-		}
-	}
+	ranges := redirect.Ranges{Prefixes: set.IngressRanges, IsComplete: isComplete}.AddAddresses(addresses)
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	if ranges.Equal(set.ranges) {

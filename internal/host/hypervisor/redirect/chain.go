@@ -14,6 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxTransactionRuleCount keeps the kernel's replies within the default buffer of a netlink socket, which about 200 rules overflow.
+const maxTransactionRuleCount = 32
+
 // chainTable has one chain for each guest's device:
 //
 //	table netdev ovgate { chain vnet3-17 { type filter hook ingress device vnet3 priority 0; ip daddr 198.19.240.0/20 drop; }; }
@@ -62,18 +65,25 @@ func replaceDropRules(device *netlink.LinkAttrs, ranges Ranges) error {
 	if len(missing)+len(obsolete) == 0 {
 		return nil
 	}
-	conn.AddTable(chainTable)
-	conn.AddChain(chain)
-	for _, prefix := range missing {
-		conn.AddRule(newDropRule(chain, prefix))
-	}
-	for _, rule := range obsolete {
-		if err := conn.DelRule(rule); err != nil {
+	for prefixes := range slices.Chunk(missing, maxTransactionRuleCount) {
+		conn.AddTable(chainTable)
+		conn.AddChain(chain)
+		for _, prefix := range prefixes {
+			conn.AddRule(newDropRule(chain, prefix))
+		}
+		if err := conn.Flush(); err != nil {
 			return err
 		}
 	}
-	if err := conn.Flush(); err != nil {
-		return err
+	for rules := range slices.Chunk(obsolete, maxTransactionRuleCount) {
+		for _, rule := range rules {
+			if err := conn.DelRule(rule); err != nil {
+				return err
+			}
+		}
+		if err := conn.Flush(); err != nil {
+			return err
+		}
 	}
 	// This fails if another process removes the same chain, and the next call repeats it.
 	_ = removeUnusedChains()

@@ -44,6 +44,16 @@ func (ranges Ranges) AddPrefixes(prefixes []netip.Prefix) Ranges {
 	return ranges
 }
 
+// AddAddresses returns a copy with a further prefix for each IPv4 address that no prefix contains, in ascending order.
+func (ranges Ranges) AddAddresses(addresses []netip.Addr) Ranges {
+	for _, address := range slices.SortedFunc(slices.Values(addresses), netip.Addr.Compare) {
+		if address.Is4() && !slices.ContainsFunc(ranges.Prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) }) {
+			ranges.Prefixes = append(slices.Clip(ranges.Prefixes), netip.PrefixFrom(address, address.BitLen()))
+		}
+	}
+	return ranges
+}
+
 // SetRanges replaces the argument of Open. After an error, Connect applies it again.
 func (link *Link) SetRanges(ranges Ranges) (err error) {
 	if ranges.Equal(link.ingressRanges) {

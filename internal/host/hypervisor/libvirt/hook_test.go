@@ -1,0 +1,66 @@
+package libvirt
+
+import (
+	"net/netip"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/datapath/tap"
+	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
+	"github.com/ovgate/ovgate/test/testenv"
+)
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The host has no record, and most gateways have addresses of a former range.
+func TestHookCoversTheGatewaysInTheOffer(t *testing.T) {
+	nft := testenv.RequireProgram(t, "nft")
+	if !testenv.EnterNetworkNamespace(t) {
+		return
+	}
+	device, _, err := tap.Create("vnet0")
+	requireSuccess(t, err)
+	defer device.Close()
+	encodeDocument := func(document proto.Message) *ovgatev1.Signed {
+		payload, err := proto.Marshal(document)
+		requireSuccess(t, err)
+		return &ovgatev1.Signed{Payload: payload}
+	}
+	gateways := &ovgatev1.GatewayDocuments{
+		Registrations: []*ovgatev1.Signed{
+			encodeDocument(&ovgatev1.Registration{IngressAddress: "198.18.0.1"}), encodeDocument(&ovgatev1.Registration{IngressAddress: "198.19.240.1"}),
+			encodeDocument(&ovgatev1.Registration{IngressAddress: "2001:db8::1"}), {Payload: []byte{0xff}},
+		},
+		Verdicts: []*ovgatev1.Signed{encodeDocument(&ovgatev1.Verdict{IngressAddress: "198.19.240.2"})},
+	}
+	expected := []string{"daddr 198.18.0.0/24 drop", "daddr 198.19.240.1 drop", "daddr 198.19.240.2 drop"}
+	// One netlink transaction takes only about 200 rules.
+	for address := netip.MustParseAddr("198.19.241.0"); len(expected) < 1000; address = address.Next() {
+		gateways.Registrations = append(gateways.Registrations, encodeDocument(&ovgatev1.Registration{IngressAddress: address.String()}))
+		expected = append(expected, "daddr "+address.String()+" drop")
+	}
+	element, err := encodeOffer(&ovgatev1.DomainOffer{Transfer: &ovgatev1.Transfer{Epoch: 2, Gateways: gateways}})
+	requireSuccess(t, err)
+	domain := strings.Replace(formatDomain(element, metadataNamespace), "<devices>",
+		`<devices><interface type="bridge"><mac address="52:54:00:00:00:03"/><target dev="vnet0"/></interface>`, 1)
+	hook := Hook{IngressRanges: []netip.Prefix{netip.MustParsePrefix("198.18.0.0/24")}, Record: redirect.NewRangeRecord(t.TempDir())}
+	requireSuccess(t, hook.Run("started", strings.NewReader(domain)))
+
+	ruleset, err := exec.CommandContext(t.Context(), nft, "list", "ruleset").Output()
+	requireSuccess(t, err)
+	rules := regexp.MustCompile(`daddr \S+ drop`).FindAllString(string(ruleset), -1)
+	if !slices.Equal(rules, expected) {
+		t.Errorf("the rules are %q, expected %q", rules, expected)
+	}
+}
