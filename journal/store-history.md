@@ -43,6 +43,16 @@ Hosts get the mark with their heartbeats. A record for each write would cost 12,
 
 The guess "heard for 25 s" counted a host that reached no control node over TCP. Now the history names the term since which reports are needed, the mark carries it, and an agent repeats it after a round in which all its reports were answered. The answer is stored with the host, so every control node sees it, whichever took the reports. The guess remains only where an agent or a control node of 19bcf43 makes the confirmation impossible.
 
+That still left it in force after a known rollback, where it can allocate a running VM's address.
+
+| Option | Result |
+| --- | --- |
+| Delete the guess | A node with an external etcd waits for all hosts after each start. An old agent whose feed comes from another node does not register again, so that node would allocate nothing until every agent is upgraded. |
+| No guess after a known rollback, and nothing else | Old agents register at different control nodes, and each node would wait for the others' hosts for good. |
+| The same, and the node that takes an old agent's registration stores it as that host's answer | Chosen. A rollback gives every host a snapshot, so each one that reaches a control node registers again. The other nodes count it 1 s after they have seen the record. |
+
+A host that registers at a control node of 19bcf43 is not stored, so the upgraded nodes refuse to allocate until it registers at one of them. That old node itself ignores the fence, which no later release can change.
+
 Storing the whole wait for each start of a node with an external etcd would have been simpler. One host that is down would then stop the allocations of all control nodes after any restart, instead of those of the restarted one.
 
 ## A restore by 19bcf43

@@ -18,7 +18,8 @@ const (
 	registrationDelay = 3 * time.Second
 	// reportDelay covers the reports that follow a registration on the same connection. It applies only where 19bcf43 prevents a confirmation.
 	reportDelay = time.Second
-	// remoteReportDelay replaces both for a host that is only heard. It may report to another control node, or have yet to notice that its connections are dead.
+	// remoteReportDelay replaces both for a host that is only heard, if countsHeardHosts. It may report to another control
+	// node, or have yet to notice that its connections are dead.
 	remoteReportDelay = 25 * time.Second
 )
 
@@ -76,8 +77,16 @@ func (listing *storeListing) removeReportedHosts(registered, controls map[string
 	defer listing.mutex.Unlock()
 	maps.DeleteFunc(listing.reportTimes, func(name string, reportedAt time.Time) bool {
 		host := registered[name]
-		if host == nil || host.ReportedUnixUs >= listing.reportsSinceUnixUs {
+		if host == nil {
 			return true
+		}
+		if host.ReportedUnixUs >= listing.reportsSinceUnixUs {
+			if host.Registration.GetKnowsHistory() {
+				return true
+			}
+			if reportedAt.IsZero() { // It has registered at another control node.
+				listing.reportTimes[name] = now.Add(reportDelay)
+			}
 		}
 		needsConfirmation := canConfirm && host.Registration.GetKnowsHistory()
 		return !needsConfirmation && !reportedAt.IsZero() && !now.Before(reportedAt)
@@ -89,15 +98,20 @@ func (listing *storeListing) removeReportedHosts(registered, controls map[string
 	return slices.Sorted(maps.Keys(listing.reportTimes))
 }
 
+// countsHeardHosts is false after a known rollback: a host that is heard may reach no control node, and each one that does registers again.
+func countsHeardHosts(state *directory.State) bool {
+	return len(state.Controls) > 1 && !state.AwaitsHostReports()
+}
+
 // listUnreportedHosts returns the hosts that may run VMs which the store lacks.
 func (n *node) listUnreportedHosts() (names []string) {
 	listing, now := n.lastListing.Load(), time.Now()
-	var hasOtherControls bool
+	var isHeardEnough bool
 	n.mirror.Read(func(state *directory.State) {
-		names, hasOtherControls = listing.removeReportedHosts(state.Hosts, state.Controls, now), len(state.Controls) > 1
+		names, isHeardEnough = listing.removeReportedHosts(state.Hosts, state.Controls, now), countsHeardHosts(state)
 	})
 	for _, name := range names {
-		if host := n.mesh.GetHost(name); hasOtherControls && host != nil && n.mesh.IsHeardWithin(host, now.Sub(listing.listedAt)) {
+		if host := n.mesh.GetHost(name); isHeardEnough && host != nil && n.mesh.IsHeardWithin(host, now.Sub(listing.listedAt)) {
 			listing.recordContact(name, now.Add(remoteReportDelay))
 		}
 	}

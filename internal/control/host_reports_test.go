@@ -6,6 +6,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/directory"
 )
 
 func TestHostIsAwaitedUntilItsEarliestReportOrItsRemoval(t *testing.T) {
@@ -49,4 +50,34 @@ func TestOnlyItsConfirmationEndsTheWaitForACurrentAgent(t *testing.T) {
 			t.Errorf("%s: the unreported hosts are %v, expected the host to be among them: %t", test.name, names, test.isAwaited)
 		}
 	}
+}
+
+func TestOldAgentCountsOnlyAfterItsRegistrationOnceARollbackIsKnown(t *testing.T) {
+	start, transaction := time.Now(), directory.NewState().Begin()
+	registerNode := func(role ovgatev1.Role, name string) {
+		transaction.RegisterNode(&ovgatev1.StoredNode{Registration: &ovgatev1.Registration{Role: role, Name: name, KnowsHistory: role == ovgatev1.Role_ROLE_CONTROL}})
+		transaction.RecordReportsOfHost(name, 0)
+	}
+	registerNode(ovgatev1.Role_ROLE_CONTROL, "control-0")
+	registerNode(ovgatev1.Role_ROLE_CONTROL, "control-1")
+	registerNode(ovgatev1.Role_ROLE_HOST, "host")
+	if !countsHeardHosts(transaction.State) {
+		t.Error("countsHeardHosts is false without a rollback, after which an old agent need not register again")
+	}
+	requireSuccess(t, transaction.RecordRestore(start))
+	if countsHeardHosts(transaction.State) {
+		t.Error("countsHeardHosts is true after a restore")
+	}
+	listing := &storeListing{listedAt: start, reportsSinceUnixUs: transaction.GetHistoryMark().ReportsSinceUnixUs, reportTimes: map[string]time.Time{"host": {}}}
+	requireAwaited := func(elapsed time.Duration, expected bool) {
+		t.Helper()
+		if names := listing.removeReportedHosts(transaction.Hosts, transaction.Controls, start.Add(elapsed)); (len(names) > 0) != expected {
+			t.Fatalf("after %s the unreported hosts are %v, expected the host to be among them: %t", elapsed, names, expected)
+		}
+	}
+	requireAwaited(time.Hour, true)
+	registerNode(ovgatev1.Role_ROLE_HOST, "host")
+	requireAwaited(2*time.Hour, true)
+	requireAwaited(2*time.Hour+reportDelay-1, true)
+	requireAwaited(2*time.Hour+reportDelay, false)
 }

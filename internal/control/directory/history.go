@@ -120,8 +120,12 @@ func (transaction *Transaction) FenceRollback(mark *ovgatev1.HistoryMark, now ti
 }
 
 // RecordReportsOfHost notes that the named host has reported its VMs since reportedUnixUs, unless a later term needs that again.
+// An agent of 19bcf43 cannot state that. It reports right after its registration, so after a rollback that is noted instead.
 func (transaction *Transaction) RecordReportsOfHost(name string, reportedUnixUs int64) {
 	host := transaction.Hosts[name]
+	if transaction.AwaitsHostReports() && !host.GetRegistration().GetKnowsHistory() {
+		reportedUnixUs = transaction.getHistory().GetReportsSinceUnixUs()
+	}
 	if host != nil && host.ReportedUnixUs != reportedUnixUs && reportedUnixUs == transaction.getHistory().GetReportsSinceUnixUs() {
 		transaction.setRecord(hostKey+name, &ovgatev1.Record{Body: &ovgatev1.Record_Node{
 			Node: &ovgatev1.StoredNode{Registration: host.Registration, Signed: host.Signed, ReportedUnixUs: reportedUnixUs},
