@@ -78,6 +78,16 @@ They do, in two runs of three. On 44 machines (16 with 4 cores for the four gate
 
 With real ssh, scp and pgbench, the longest stall of two kills was 3.15 s, of which the verdict takes 3.1 s. A Linux guest with BBR was back at its previous rate in the first or second second after the verdict, for downloads of 0.3 to 400 MB/s and with 1% loss. The snapshot describes the crash as a pause, so the existing repair of its timers applies.
 
+## The grant that was not one
+
+Under that overload, a client that completed its failover at the 30 s limit could get `connection_reset`. The order was found by reading, and a unit test of the agent's table repeats it; the load run was not repeated.
+
+1. A successor with a tombstone reads the agent's record at term 2, and waits for its slow client's bytes.
+2. The record expires. The tombstone gets term 3, resets the guest, and is removed.
+3. The successor, which now knows of no claim of its own, commits term 3.
+
+The agent took that for a repeated commit, since holder, session and term were those of its fence. A repetition now also needs the replay record, which only a failover's grant keeps.
+
 ## Cost without failover
 
 A session without failover has no ticket, no replay record and no extra message. Each of its packets costs the agent and the gateway a few more comparisons. `BenchmarkPacketAndReply` allocates nothing, as before. Eight alternating runs on the loaded machine took 12 to 30 µs without this change and 15 to 28 µs with it, so they cannot show a difference of a few percent.

@@ -75,6 +75,16 @@ Two things happen after the freeze and must still reach the successor:
 - **The guest's packets.** The prototype dropped them, which cost a sending guest its retransmission timeout of 175 ms, and it proposed to wait for silence first. The holder now forwards them until the acknowledgment. Their gain alone was not measured.
 - **The end of the client.** An `ssh` that exits during the freeze would leave its session for 12 h. The holder reads the old connection for 3 s, and forwards an End frame or a RST with the attach counter.
 
+The client's bytes after the freeze are not forwarded, because it resends them. A client that was killed during the freeze did not, and its guest lost the end of a complete upload.
+
+| Option | Judgment |
+| --- | --- |
+| Forward those bytes with the client's end | A live client also resets its old connection, right after it has attached. So each upload in progress would cross the transfer stream again, by up to its window of 16 MiB, ahead of other sessions' snapshots. The successor would also have to keep them beyond an Attach frame. |
+| Commit only if the client's socket has no unread byte | A busy upload would never move. |
+| Commit only if that socket has no FIN or RST | Chosen, at one `poll` for each transfer. The session thaws, reads the bytes, and moves a second later without a client. |
+
+A kill in the two round trips from the commit to the client's resend still loses the bytes since the freeze, and the guest gets a reset. Forwarding would shorten that time but not end it, since from the Redirect frame on, `Write` keeps its bytes in the client's memory alone.
+
 A session that had its result already crashed the first successor at its end, because the summary for the audit record is taken at the result.
 
 ## Ports
