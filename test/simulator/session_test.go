@@ -67,7 +67,7 @@ func TestSessionsSurviveMigrations(t *testing.T) {
 func TestDemo(t *testing.T) {
 	arguments := []string{"demo", "--dir", t.TempDir()}
 	output, err := harness.Run(exec.CommandContext(t.Context(), harness.GetBinary(t, "ovgate-sim"), arguments...))
-	if err != nil || !strings.Contains(output, "Worst stall") {
+	if err != nil || !strings.Contains(output, "Worst stall") || !strings.Contains(output, "--failover continued") {
 		t.Fatalf("demo returned %v with output:\n%s", err, output)
 	}
 }

@@ -1,4 +1,4 @@
-// Package demo shows verified sessions surviving migrations, a lost connection and a drain, and being reset when their gateway dies.
+// Package demo shows verified sessions surviving migrations, a lost connection and a drain, and being reset or failing over when their gateway dies.
 package demo
 
 import (
@@ -58,11 +58,14 @@ func StartCluster(ctx context.Context, directory string, config cluster.Config, 
 
 type demo struct {
 	cluster *cluster.Cluster
-	client  *client.Client
 	output  io.Writer
 	vms     []hypervisor.Spec
 	// sessions holds the open sessions.
 	sessions []*session
+
+	client, failoverClient *client.Client
+	// failoverSession is the only element of sessions that failoverClient has opened.
+	failoverSession *session
 
 	mutex   sync.Mutex
 	sockets []*net.TCPConn
@@ -91,12 +94,18 @@ func Run(ctx context.Context, directory string, config cluster.Config, output io
 		return err
 	}
 	defer d.client.Close()
+	if d.failoverClient, err = client.New(clientConfig, client.Options{Failover: true}); err != nil {
+		return err
+	}
+	defer d.failoverClient.Close()
 	defer func() {
 		for _, session := range d.sessions {
 			session.abort()
 		}
 	}()
-	for _, step := range []func(context.Context) error{d.openSessions, d.migrateVMs, d.resetConnections, d.drainGateway, d.killGateway, d.closeSessions} {
+	for _, step := range []func(context.Context) error{
+		d.openSessions, d.migrateVMs, d.resetConnections, d.drainGateway, d.openFailoverSession, d.killGateway, d.closeSessions,
+	} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -125,7 +134,7 @@ func (d *demo) openSessions(ctx context.Context) error {
 		}
 		d.vms = append(d.vms, vm)
 		for range sessionsPerVM {
-			if err := d.openSession(ctx, name); err != nil {
+			if err := d.openSession(ctx, d.client, name); err != nil {
 				return err
 			}
 		}
@@ -135,8 +144,8 @@ func (d *demo) openSessions(ctx context.Context) error {
 	return nil
 }
 
-func (d *demo) openSession(ctx context.Context, vmName string) error {
-	connection, err := d.client.Dial(ctx, client.Target{Name: vmName, Port: cluster.EchoPort})
+func (d *demo) openSession(ctx context.Context, dialer *client.Client, vmName string) error {
+	connection, err := dialer.Dial(ctx, client.Target{Name: vmName, Port: cluster.EchoPort})
 	if err != nil {
 		return fmt.Errorf("connect to VM %q: %w", vmName, err)
 	}
@@ -177,10 +186,12 @@ func (d *demo) killGateway(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	gateway := holders[d.sessions[0].getID()]
-	isAffected := func(session *session) bool { return holders[session.getID()] == gateway }
+	gateway := holders[d.failoverSession.getID()]
+	isAffected := func(session *session) bool {
+		return holders[session.getID()] == gateway && session != d.failoverSession
+	}
 	affected := slices.DeleteFunc(slices.Clone(d.sessions), func(session *session) bool { return !isAffected(session) })
-	fmt.Fprintf(d.output, "\nKilling %s, which carries %d of the sessions.\n", gateway, len(affected))
+	fmt.Fprintf(d.output, "\nKilling %s, which carries %d ordinary sessions and one with --failover.\n", gateway, len(affected))
 	killTime := monotime.Now()
 	if err := d.cluster.Kill(gateway); err != nil {
 		return err
@@ -194,14 +205,17 @@ func (d *demo) killGateway(ctx context.Context) error {
 		d.verifiedBytes += session.getVerifiedBytes()
 	}
 	d.sessions = slices.DeleteFunc(d.sessions, isAffected)
-	fmt.Fprintf(d.output, "Its clients got a reset (%s) within %s.\n", client.GetCode(affected[0].err), formatDuration(d.clientResetTime))
+	fmt.Fprintf(d.output, "The ordinary sessions got a reset within %s.\n", formatDuration(d.clientResetTime))
 	if err := d.waitForGuestResets(ctx); err != nil {
 		return err
 	}
 	d.guestResetTime = time.Duration(monotime.Now() - killTime)
-	fmt.Fprintf(d.output, "The guests got a reset within %s.\n", formatDuration(d.guestResetTime))
+	fmt.Fprintf(d.output, "Their guests got a reset within %s.\n", formatDuration(d.guestResetTime))
+	if err := d.verifyFailover(ctx, killTime); err != nil {
+		return err
+	}
 	for _, session := range affected {
-		if err := d.openSession(ctx, session.vmName); err != nil {
+		if err := d.openSession(ctx, d.client, session.vmName); err != nil {
 			return err
 		}
 	}

@@ -87,6 +87,26 @@ func (d *demo) drainGateway(ctx context.Context) error {
 	return nil
 }
 
+// openFailoverSession returns once the session has echoed for observationTime.
+func (d *demo) openFailoverSession(ctx context.Context) error {
+	if err := d.openSession(ctx, d.failoverClient, vmNames[0]); err != nil {
+		return err
+	}
+	d.failoverSession = d.sessions[len(d.sessions)-1]
+	_, err := d.failoverSession.measureStall(ctx, 0, d.failoverSession.startTime)
+	return err
+}
+
+// verifyFailover waits for the echo of every message that the session with failover has sent since killTime.
+func (d *demo) verifyFailover(ctx context.Context, killTime int64) error {
+	gap, err := d.failoverSession.measureStall(ctx, killTime, monotime.Now())
+	if err != nil {
+		return fmt.Errorf("session with failover after the kill of its gateway: %w", err)
+	}
+	fmt.Fprintf(d.output, "The session with --failover continued on %s after %s, with every byte verified.\n", d.failoverSession.connection.Info().Gateway, formatDuration(gap))
+	return nil
+}
+
 // listHolders returns the gateway of each session, by session ID.
 func (d *demo) listHolders(ctx context.Context) (map[string]string, error) {
 	response, err := d.cluster.Admin().ListSessions(ctx, &ovgatev1.ListSessionsRequest{})
