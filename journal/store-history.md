@@ -51,6 +51,8 @@ That still left it in force after a known rollback, where it can allocate a runn
 | No guess after a known rollback, and nothing else | Old agents register at different control nodes, and each node would wait for the others' hosts for good. |
 | The same, and the node that takes an old agent's registration stores it as that host's answer | Chosen. A rollback gives every host a snapshot, so each one that reaches a control node registers again. The other nodes count it 1 s after they have seen the record. |
 
+With six real agents of 19bcf43 and three control nodes, every node had counted the running hosts 1.1 s after the confirmation, and a frozen one 1.2 s after it continued, in each of three runs.
+
 A host that registers at a control node of 19bcf43 is not stored, so the upgraded nodes refuse to allocate until it registers at one of them. That old node itself ignores the fence, which no later release can change.
 
 Storing the whole wait for each start of a node with an external etcd would have been simpler. One host that is down would then stop the allocations of all control nodes after any restart, instead of those of the restarted one.
