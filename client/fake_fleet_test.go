@@ -30,6 +30,8 @@ type fakeFleet struct {
 	leg      *gatewayLeg
 	key      *[ed25519.PublicKeySize]byte
 	warnings lineWriter
+	// transferLimit, unless it is 0, is the lowest SessionQuery.TransferLimit that the first gateway has not reached.
+	transferLimit atomic.Uint64
 
 	mutex    sync.Mutex
 	verdicts map[uint64]*ovgatev1.Signed
@@ -45,6 +47,8 @@ type fakeGateway struct {
 	// onTrace, if set, runs before each answer about the session. isMute withholds the answers to session queries.
 	onTrace atomic.Pointer[func()]
 	isMute  atomic.Bool
+	// isDown withholds every answer, without a verdict.
+	isDown atomic.Bool
 }
 
 func newFakeFleet(t *testing.T, gatewayCount int) *fakeFleet {
@@ -74,7 +78,7 @@ func newFakeFleet(t *testing.T, gatewayCount int) *fakeFleet {
 func (fleet *fakeFleet) startFakeGateway(name string, incarnation uint64) *fakeGateway {
 	gateway := &fakeGateway{fleet: fleet, name: name, incarnation: incarnation, legs: make(chan *gatewayLeg, 64)}
 	config := fleet.issue(ovgatev1.Role_ROLE_GATEWAY, name).NewServerTLS(frame.ALPN)
-	gateway.listener = admission.New(admission.Config{AnswerPlaintext: gateway.answerQuery}, config).Listen(listenLoopback(fleet.t))
+	gateway.listener = admission.New(admission.Config{AnswerPlaintext: gateway.answerQuery}, config).Listen(fleet.listen())
 	fleet.t.Cleanup(func() { gateway.listener.Close() })
 	go func() {
 		for {
@@ -108,10 +112,13 @@ func (gateway *fakeGateway) answerQuery(input []byte, _ net.Addr) []byte {
 	switch {
 	case !isVerdictQuery && !isSessionQuery:
 		return nil
-	case verdict != nil, isSessionQuery && gateway.isMute.Load():
+	case verdict != nil, gateway.isDown.Load(), isSessionQuery && gateway.isMute.Load():
 		return []byte{}
 	case isVerdictQuery:
 		encoded, _ := frame.EncodeVerdictAnswer(&ovgatev1.VerdictAnswer{Incarnation: uint64(subject), Witness: gateway.incarnation, Verdict: fleet.verdicts[uint64(subject)]})
+		return frame.EncodeStreamAnswer(encoded)
+	case fleet.transferLimit.Load() != 0 && query.TransferLimit >= fleet.transferLimit.Load():
+		encoded, _ := frame.EncodeSessionAnswer(&ovgatev1.SessionAnswer{Witness: gateway.incarnation, KnowsHolder: true, IsBelowTransferLimit: true})
 		return frame.EncodeStreamAnswer(encoded)
 	}
 	answer := &ovgatev1.SessionAnswer{Witness: gateway.incarnation, KnowsHolder: true, Traces: slices.Repeat([]uint32{gateway.trace.Load()}, len(query.SessionIDs))}
@@ -128,7 +135,7 @@ func (gateway *fakeGateway) answerQuery(input []byte, _ net.Addr) []byte {
 	return frame.EncodeStreamAnswer(encoded)
 }
 
-// issueVerdict keeps the gateway's port, which another test could otherwise take, but ends its answers.
+// issueVerdict keeps the gateway's listener, but ends its answers.
 func (gateway *fakeGateway) issueVerdict(isRetired bool) {
 	fleet := gateway.fleet
 	signed, err := fleet.control.Sign(&ovgatev1.Verdict{Incarnation: gateway.incarnation, Retired: isRetired})

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -22,6 +23,9 @@ import (
 //   - no tombstone has a higher term than those of the earlier rounds.
 //
 // A gateway that passes a session on during a round either still has it when it answers, or has a new tombstone, or has exited.
+//
+// The first node ends the round, with a denial, if the holder has begun no transfer since its last Witnesses frame,
+// unless silence.needsFullSearch holds.
 const (
 	// seedCount is the number of nodes that one round asks for the list.
 	seedCount = 3
@@ -45,6 +49,8 @@ type searcher struct {
 	responders []string
 	// timeout limits each query. It doubles after an incomplete round.
 	timeout time.Duration
+	// firstSeedCount is the number of seeds that a round asks at its start. It is 1 if the first has just answered a query.
+	firstSeedCount int
 	// onAnswer, if set, is called concurrently with each gateway that answers.
 	onAnswer func(*ovgatev1.GatewayAddress)
 }
@@ -53,6 +59,8 @@ type searcher struct {
 type gatewayList struct {
 	digest   uint64
 	gateways []*ovgatev1.GatewayAddress
+	// isBelowTransferLimit is set instead if no session can have left the holder.
+	isBelowTransferLimit bool
 }
 
 func newCandidate(gateway *ovgatev1.GatewayAddress) *holder {
@@ -80,6 +88,7 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 			silences    []*silence
 			ids         []uint64
 		)
+		query := frame.SessionQuery{Holder: model.IncarnationID(watch.incarnation), TransferLimit: math.MaxUint64}
 		monitor.mutex.Lock()
 		startedAt, lastWitness, isRecentCrash := readClock(), watch.lastWitness, watch.hasCrashed
 		for c, silence := range watch.sessions {
@@ -88,6 +97,7 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 				isRecentCrash = isRecentCrash && !silence.wasAbsent() && !silence.isReplaced
 				connections, silences, ids = append(connections, c), append(silences, silence), append(ids, c.session.id)
 				search.recordTerm(c.session.id, c.session.holder.Load().term)
+				query.TransferLimit = min(query.TransferLimit, c.getTransferLimit(watch, silence))
 			}
 		}
 		monitor.mutex.Unlock()
@@ -96,14 +106,15 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 		}
 		time.AfterFunc(shortSearchTimeout, watch.evidenceChanges.Notify)
 		seeds := connections[0].session.listSeeds()
+		search.firstSeedCount = seedCount
 		if roundCount++; roundCount%2 == 1 && lastWitness != "" {
-			seeds = append([]string{lastWitness}, seeds...)
+			seeds, search.firstSeedCount = append([]string{lastWitness}, seeds...), 1
 		}
 		if isRecentCrash {
 			// Nothing answers there, and an empty list would wait for it until queryInterval.
 			seeds = slices.DeleteFunc(seeds, func(seed string) bool { return seed == watch.endpoint })
 		}
-		denied := search.runRound(ctx, watch.incarnation, seeds, ids, func(index int, gateway *ovgatev1.GatewayAddress) {
+		denied := search.runRound(ctx, query, seeds, ids, func(index int, gateway *ovgatev1.GatewayAddress) {
 			monitor.mutex.Lock()
 			defer monitor.mutex.Unlock()
 			silences[index].search.wasFound, silences[index].search.deniedAt = true, 0
@@ -122,6 +133,19 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 	}
 }
 
+// getTransferLimit returns the lowest number of the watched holder's transfers with which another gateway can have the session,
+// or 0 for a full search. It requires the monitor's mutex.
+func (c *connection) getTransferLimit(watch *watch, silence *silence) uint64 {
+	conn := c.session
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	// After a Redirect frame, the count is the previous holder's. A failover needs no transfer.
+	if conn.holder.Load().isUnconfirmed || !watch.isHolderOf(conn) || conn.failover != nil || silence.needsFullSearch(watch.hasCrashed) {
+		return 0
+	}
+	return c.transferCount + 1
+}
+
 // listSeeds returns the endpoints of all nodes that the session knows, in random order. A rebooted node normally has the same one.
 func (conn *Conn) listSeeds() []string {
 	conn.mutex.Lock()
@@ -137,14 +161,14 @@ func (conn *Conn) listSeeds() []string {
 }
 
 // runRound reports for each of ids whether all gateways deny it. It calls onFound, concurrently, as soon as a gateway has one.
-func (search *searcher) runRound(ctx context.Context, holder uint64, seeds []string, ids []uint64, onFound func(index int, gateway *ovgatev1.GatewayAddress)) (denied []bool) {
+func (search *searcher) runRound(ctx context.Context, query frame.SessionQuery, seeds []string, ids []uint64, onFound func(index int, gateway *ovgatev1.GatewayAddress)) (denied []bool) {
 	search.timeout = max(search.timeout, queryTimeout)
 	denied = make([]bool, len(ids))
-	query := frame.SessionQuery{Holder: model.IncarnationID(holder)}
 	if count := len(search.responders); count > 0 {
 		seeds = append([]string{search.responders[rand.N(count)]}, seeds...)
 	}
 	list := search.fetchAnyList(ctx, query, seeds)
+	query.TransferLimit = 0 // Each gateway must answer with its traces.
 	var (
 		group      sync.WaitGroup
 		mutex      sync.Mutex
@@ -208,8 +232,8 @@ func (list *gatewayList) getGateways() []*ovgatev1.GatewayAddress {
 	return list.gateways
 }
 
-// fetchAnyList returns the first list with a gateway, or else an empty one, or nil. It asks seedCount of the seeds
-// at once, and a further one after each failure and each queryInterval.
+// fetchAnyList returns the first list with a gateway or isBelowTransferLimit, or else an empty one, or nil. It asks firstSeedCount
+// of the seeds at once, a further one after each failure, and seedCount in each queryInterval.
 func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQuery, seeds []string) (emptyList *gatewayList) {
 	ctx, cancel := context.WithTimeout(ctx, search.timeout)
 	defer cancel()
@@ -220,11 +244,11 @@ func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQue
 			go func(endpoint string) { results <- search.monitor.fetchList(ctx, query, endpoint) }(seeds[0])
 		}
 	}
-	askSeeds(seedCount)
+	askSeeds(search.firstSeedCount)
 	for ticks := time.Tick(queryInterval); pendingCount > 0; {
 		select {
 		case list := <-results:
-			if len(list.getGateways()) > 0 {
+			if list != nil && (len(list.gateways) > 0 || list.isBelowTransferLimit) {
 				return list
 			}
 			if pendingCount--; list != nil {
@@ -246,6 +270,8 @@ func (monitor *monitor) fetchList(ctx context.Context, query frame.SessionQuery,
 	for list := (&gatewayList{}); ; query.GatewayIndex = uint16(len(list.gateways)) {
 		answer := monitor.exchangeSessionQuery(ctx, query, endpoint)
 		switch {
+		case answer.GetIsBelowTransferLimit():
+			return &gatewayList{isBelowTransferLimit: true}
 		case answer == nil, list.gateways != nil && answer.GatewayDigest != list.digest:
 			return nil
 		case len(answer.Gateways) == 0 && (answer.GatewayCount > 0 || !answer.KnowsHolder):

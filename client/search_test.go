@@ -3,53 +3,129 @@ package client
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
 func TestSearchFindsTheSessionOfALostGateway(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 4)
-	fleet.gateways[1].trace.Store(3)
-	fleet.gateways[3].trace.Store(frame.TraceHeld)
-	fleet.gateways[0].issueVerdict(true)
-	fleet.leg.reset()
-	fleet.gateways[3].adoptSession()
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 4)
+		fleet.gateways[1].trace.Store(3)
+		fleet.gateways[3].trace.Store(frame.TraceHeld)
+		fleet.gateways[0].issueVerdict(true)
+		fleet.leg.reset()
+		fleet.gateways[3].adoptSession()
+	})
 }
 
 func TestRetirementWaitsForEveryGatewayAndWarns(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 3)
-	fleet.gateways[2].isMute.Store(true)
-	fleet.gateways[0].issueVerdict(true)
-	fleet.leg.reset()
-	if line := receive(t, fleet.warnings); !strings.Contains(line, "a gateway that has taken over") {
-		t.Fatalf("logged %q, expected the warning of a search", line)
-	}
-	check(t, fleet.conn.Err())
-	fleet.gateways[2].isMute.Store(false)
-	receive(t, fleet.conn.Done())
-	expectCode(t, fleet.conn.Err(), CodeConnectionReset)
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 3)
+		fleet.gateways[2].isMute.Store(true)
+		fleet.gateways[0].issueVerdict(true)
+		fleet.leg.reset()
+		if line := receive(t, fleet.warnings); !strings.Contains(line, "a gateway that has taken over") {
+			t.Fatalf("logged %q, expected the warning of a search", line)
+		}
+		check(t, fleet.conn.Err())
+		fleet.gateways[2].isMute.Store(false)
+		receive(t, fleet.conn.Done())
+		expectCode(t, fleet.conn.Err(), CodeConnectionReset)
+	})
 }
 
 func TestCrashDoesNotWaitForAnUnreachableGateway(t *testing.T) {
-	t.Parallel()
-	fleet := newFakeFleet(t, 3)
-	fleet.gateways[2].isMute.Store(true)
-	fleet.gateways[0].issueVerdict(false)
-	fleet.leg.reset()
-	receive(t, fleet.conn.Done())
-	expectCode(t, fleet.conn.Err(), CodeGatewayLost)
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 3)
+		fleet.gateways[2].isMute.Store(true)
+		fleet.gateways[0].issueVerdict(false)
+		fleet.leg.reset()
+		receive(t, fleet.conn.Done())
+		expectCode(t, fleet.conn.Err(), CodeGatewayLost)
+	})
+}
+
+// setTransferCount gives the witnesses transferCount for the first gateway, which states 7 to the session.
+func (fleet *fakeFleet) setTransferCount(transferCount uint64) {
+	fleet.transferLimit.Store(transferCount + 1)
+	fleet.leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{Endpoints: []string{fleet.gateways[1].getEndpoint()}, TransferCount: 7})
+	fleet.leg.send(encodeFrame(frame.TypeData, []byte("x")))
+	_, err := fleet.conn.Read(make([]byte, 1))
+	check(fleet.t, err)
+}
+
+func TestCrashWithoutANewTransferNeedsNoSearch(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 3)
+		var traceCount atomic.Int64
+		for _, gateway := range fleet.gateways {
+			gateway.onTrace.Store(new(func() { traceCount.Add(1) }))
+		}
+		fleet.setTransferCount(7)
+		fleet.gateways[0].issueVerdict(false)
+		fleet.leg.reset()
+		receive(t, fleet.conn.Done())
+		expectCode(t, fleet.conn.Err(), CodeGatewayLost)
+		if count := traceCount.Load(); count != 0 {
+			t.Errorf("the gateways received %d queries for the session, expected 0", count)
+		}
+	})
+}
+
+// A verdict would limit the search to shortSearchTimeout, which a busy machine can exceed.
+func TestSilenceAfterANewTransferStartsASearch(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 3)
+		fleet.gateways[2].trace.Store(frame.TraceHeld)
+		fleet.setTransferCount(8)
+		fleet.gateways[0].isDown.Store(true)
+		fleet.leg.reset()
+		fleet.gateways[2].adoptSession()
+	})
+}
+
+func TestRetirementStartsASearchDespiteAStaleTransferCount(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 3)
+		fleet.transferLimit.Store(1)
+		fleet.gateways[2].trace.Store(frame.TraceHeld)
+		fleet.gateways[0].issueVerdict(true)
+		fleet.leg.reset()
+		fleet.gateways[2].adoptSession()
+	})
+}
+
+func TestTransferLimitIsZeroIfARedirectMayBeMissing(t *testing.T) {
+	const heardAt = time.Minute
+	c := &connection{session: &Conn{}, transferCount: 7}
+	c.session.holder.Store(&holder{incarnation: 1})
+	for name, test := range map[string]struct {
+		silence    silence
+		hasCrashed bool
+		expected   uint64
+	}{
+		"silence":                   {silence{heardAt: heardAt}, false, 8},
+		"crash":                     {silence{heardAt: heardAt, lostAt: heardAt + 4*time.Second}, true, 8},
+		"refusal without a verdict": {silence{heardAt: heardAt, lostAt: heardAt, isRefusedAfterReset: true}, false, 0},
+		"absence":                   {silence{heardAt: heardAt, lostAt: heardAt + minAbsence}, true, 0},
+		"route change":              {silence{cause: causeRouteChange}, true, 0},
+		"reported by a gateway":     {silence{search: searchState{wasFound: true}}, true, 0},
+	} {
+		if limit := c.getTransferLimit(&watch{holder: holder{incarnation: 1}, hasCrashed: test.hasCrashed}, &test.silence); limit != test.expected {
+			t.Errorf("%s: the limit is %d, expected %d", name, limit, test.expected)
+		}
+	}
 }
 
 // The destination answers before the transfer, and the source after it.
 func TestSearchFindsASessionThatMovesDuringARound(t *testing.T) {
 	t.Parallel()
 	for name, sourceExits := range map[string]bool{"tombstone": false, "exit": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSubtestInBubble(t, name, func(t *testing.T) {
 			fleet := newFakeFleet(t, 3)
 			source, destination, denied := fleet.gateways[1], fleet.gateways[2], make(chan struct{})
 			isFirst := true
