@@ -93,8 +93,11 @@ func (guest *Guest) Open(dialer *client.Client) *Session {
 	for accepted.RemoteAddr().String() != conn.Info().IngressEndpoint {
 		accepted = guest.AcceptAny()
 	}
-	session := newSession(conn, accepted)
-	if err := session.Exchange(Timeout); err != nil {
+	session, err := newSession(conn, accepted)
+	if err == nil {
+		err = session.Exchange(Timeout)
+	}
+	if err != nil {
 		guest.t.Fatal(err)
 	}
 	return session

@@ -8,8 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/ovgate/ovgate/client"
 )
 
@@ -47,39 +45,19 @@ type Session struct {
 	clientEndAt, guestEndAt time.Time
 }
 
-func newSession(conn *client.Conn, accepted *net.TCPConn) *Session {
+func newSession(conn *client.Conn, accepted *net.TCPConn) (*Session, error) {
 	session := &Session{Client: conn, Guest: accepted, State: Idle, upload: newStream("upload", conn, accepted), download: newStream("download", accepted, conn)}
 	go func() {
 		<-conn.Done()
 		session.recordEnd(&session.clientEndAt)
 	}()
-	go func() {
-		if waitForHangup(accepted) == nil {
-			session.recordEnd(&session.guestEndAt)
-		}
-	}()
-	return session
+	return session, watchHangup(accepted, func() { session.recordEnd(&session.guestEndAt) })
 }
 
 func (session *Session) recordEnd(endAt *time.Time) {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
 	*endAt = time.Now()
-}
-
-// waitForHangup returns nil once the kernel has ended the connection, and an error if conn is closed first. It reads nothing.
-func waitForHangup(conn *net.TCPConn) error {
-	raw, err := conn.SyscallConn()
-	for hasHungUp := false; err == nil; time.Sleep(pollInterval) {
-		err = raw.Control(func(descriptor uintptr) {
-			count, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor)}}, 0)
-			hasHungUp = count > 0
-		})
-		if hasHungUp {
-			break
-		}
-	}
-	return err
 }
 
 // GetEndTimes returns when the client's and the guest's end of the session ended, or zero.
