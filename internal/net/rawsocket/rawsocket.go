@@ -11,6 +11,7 @@ import (
 )
 
 // Wrap returns the Read and Write of conn, for one call of each at a time. Its deadlines and Close apply.
+// On Linux, a Write after its deadline still sends what the socket takes without a wait.
 // A custom type of connection may transform the bytes, and so is returned as it is.
 func Wrap(conn net.Conn) io.ReadWriter {
 	switch conn.(type) {

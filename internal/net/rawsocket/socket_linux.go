@@ -1,6 +1,7 @@
 package rawsocket
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -64,11 +65,24 @@ func (s *socket) Read(buffer []byte) (int, error) {
 
 func (s *socket) Write(data []byte) (total int, err error) {
 	for total < len(data) {
-		count, err := s.output.transferBytes("write", s.raw.Write, data[total:])
+		count, err := s.output.transferBytes("write", s.pollOutput, data[total:])
 		if err != nil {
 			return total, err
 		}
 		total += count
 	}
 	return total, nil
+}
+
+// pollOutput is RawConn.Write, except that a deadline ends only a wait. RawConn.Write makes no
+// attempt if the deadline has passed while the caller had no CPU.
+func (s *socket) pollOutput(try func(descriptor uintptr) (isDone bool)) error {
+	err := s.raw.Write(try)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		isDone := false
+		if s.raw.Control(func(descriptor uintptr) { isDone = try(descriptor) }) == nil && isDone {
+			return nil
+		}
+	}
+	return err
 }
