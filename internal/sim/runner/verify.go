@@ -45,10 +45,26 @@ func (r *run) measureFinalState(ctx context.Context) finalState {
 		if isLast && err != nil && ctx.Err() == nil {
 			r.addViolation("promise: leaked_sessions and leaked_addresses are unknown: %v", err)
 		}
+		if isLast && state.gatewaySessionCount > 0 {
+			r.printLeakedSessions(ctx)
+		}
 		if isLast || (err == nil && state == finalState{}) || !wait.Sleep(ctx, leakPollInterval) {
 			r.sampleAllHostBuffers(ctx)
 			return state
 		}
+	}
+}
+
+// printLeakedSessions shows what the first sessions that remain are waiting for.
+func (r *run) printLeakedSessions(ctx context.Context) {
+	const maxCount = 5
+	response, err := callAdmin(ctx, adminTimeout, r.cluster.Admin().ListSessions, &ovgatev1.ListSessionsRequest{})
+	if err != nil {
+		r.printf("list the leaked sessions: %v", err)
+		return
+	}
+	for _, session := range response.Sessions[:min(len(response.Sessions), maxCount)] {
+		r.printf("leaked session: %v", session)
 	}
 }
 
