@@ -37,7 +37,8 @@ func buildWithWallOffset(t *testing.T) (directory string) {
 	requireSuccess(t, err)
 	requireSuccess(t, os.WriteFile(patchedPath, []byte(patched), 0o600))
 	requireSuccess(t, os.WriteFile(overlayPath, overlay, 0o600))
-	build := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", directory+"/", "./cmd/ovgate", "./cmd/ovgate-sim")
+	// Nearly every package is compiled again, on all cores, beside tests that check deadlines.
+	build := exec.CommandContext(t.Context(), "nice", "-n", "19", "go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", directory+"/", "./cmd/ovgate", "./cmd/ovgate-sim")
 	build.Dir = harness.GetRepositoryRoot(t)
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("build with a wall clock offset: %v\n%s", err, output)
