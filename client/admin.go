@@ -53,6 +53,9 @@ func (transport *adminTransport) Do(request *http.Request) (*http.Response, erro
 		attempt.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
 		attempt.Body = io.NopCloser(bytes.NewReader(body))
 		response, err := pool.Do(attempt)
+		if err == nil && isRead {
+			response, err = bufferBody(response)
+		}
 		if err == nil && response.StatusCode != http.StatusServiceUnavailable {
 			broker.trustedUntil.Store(int64(readClock() + trustPeriod))
 			return response, nil
@@ -61,13 +64,29 @@ func (transport *adminTransport) Do(request *http.Request) (*http.Response, erro
 		if _, isUnsent := errors.AsType[dialError](err); err != nil && !isUnsent && !isRead && ctx.Err() == nil {
 			return nil, connect.NewError(connect.CodeUnknown, fmt.Errorf("%s may or may not have been applied: broker %s: %w", method, broker.address, err))
 		}
-		if attemptCount >= len(pool.listBrokers()) || ctx.Err() != nil {
+		isLast := attemptCount >= len(pool.listBrokers())
+		if isLast && err != nil && ctx.Err() == nil {
+			// Package connect would take ECONNRESET or EPIPE for the caller's cancellation.
+			return nil, connect.NewError(connect.CodeUnavailable, err)
+		}
+		if isLast || ctx.Err() != nil {
 			return response, err
 		}
 		if err == nil {
 			response.Body.Close()
 		}
 	}
+}
+
+// bufferBody reads the whole body, so that a connection's end within it fails the attempt.
+func bufferBody(response *http.Response) (*http.Response, error) {
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, err
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, nil
 }
 
 // selectBroker returns a broker that answers. A hedged probe finds it, because a mutation itself
