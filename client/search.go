@@ -24,7 +24,8 @@ import (
 //
 // A gateway that passes a session on during a round either still has it when it answers, or has a new tombstone, or has exited.
 //
-// The first node ends the round, with a denial, if the holder has begun no transfer since its last Witnesses frame.
+// The first node ends the round, with a denial, if the holder has begun no transfer since its last Witnesses frame,
+// unless silence.needsFullSearch holds.
 const (
 	// seedCount is the number of nodes that one round asks for the list.
 	seedCount = 3
@@ -48,6 +49,8 @@ type searcher struct {
 	responders []string
 	// timeout limits each query. It doubles after an incomplete round.
 	timeout time.Duration
+	// firstSeedCount is the number of seeds that a round asks at its start. It is 1 if the first has just answered a query.
+	firstSeedCount int
 	// onAnswer, if set, is called concurrently with each gateway that answers.
 	onAnswer func(*ovgatev1.GatewayAddress)
 }
@@ -94,7 +97,7 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 				isRecentCrash = isRecentCrash && !silence.wasAbsent() && !silence.isReplaced
 				connections, silences, ids = append(connections, c), append(silences, silence), append(ids, c.session.id)
 				search.recordTerm(c.session.id, c.session.holder.Load().term)
-				query.TransferLimit = min(query.TransferLimit, c.getTransferLimit(watch))
+				query.TransferLimit = min(query.TransferLimit, c.getTransferLimit(watch, silence))
 			}
 		}
 		monitor.mutex.Unlock()
@@ -103,8 +106,9 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 		}
 		time.AfterFunc(shortSearchTimeout, watch.evidenceChanges.Notify)
 		seeds := connections[0].session.listSeeds()
+		search.firstSeedCount = seedCount
 		if roundCount++; roundCount%2 == 1 && lastWitness != "" {
-			seeds = append([]string{lastWitness}, seeds...)
+			seeds, search.firstSeedCount = append([]string{lastWitness}, seeds...), 1
 		}
 		if isRecentCrash {
 			// Nothing answers there, and an empty list would wait for it until queryInterval.
@@ -129,13 +133,14 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 	}
 }
 
-// getTransferLimit returns the lowest number of the watched holder's transfers with which another gateway can have the session.
-func (c *connection) getTransferLimit(watch *watch) uint64 {
+// getTransferLimit returns the lowest number of the watched holder's transfers with which another gateway can have the session,
+// or 0 for a full search. It requires the monitor's mutex.
+func (c *connection) getTransferLimit(watch *watch, silence *silence) uint64 {
 	conn := c.session
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
 	// After a Redirect frame, the count is the previous holder's. A failover needs no transfer.
-	if conn.holder.Load().isUnconfirmed || !watch.isHolderOf(conn) || conn.failover != nil {
+	if conn.holder.Load().isUnconfirmed || !watch.isHolderOf(conn) || conn.failover != nil || silence.needsFullSearch(watch.hasCrashed) {
 		return 0
 	}
 	return c.transferCount + 1
@@ -227,8 +232,8 @@ func (list *gatewayList) getGateways() []*ovgatev1.GatewayAddress {
 	return list.gateways
 }
 
-// fetchAnyList returns the first list with a gateway or isBelowTransferLimit, or else an empty one, or nil. It asks seedCount of the seeds
-// at once, and a further one after each failure and each queryInterval.
+// fetchAnyList returns the first list with a gateway or isBelowTransferLimit, or else an empty one, or nil. It asks firstSeedCount
+// of the seeds at once, a further one after each failure, and seedCount in each queryInterval.
 func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQuery, seeds []string) (emptyList *gatewayList) {
 	ctx, cancel := context.WithTimeout(ctx, search.timeout)
 	defer cancel()
@@ -239,7 +244,7 @@ func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQue
 			go func(endpoint string) { results <- search.monitor.fetchList(ctx, query, endpoint) }(seeds[0])
 		}
 	}
-	askSeeds(seedCount)
+	askSeeds(search.firstSeedCount)
 	for ticks := time.Tick(queryInterval); pendingCount > 0; {
 		select {
 		case list := <-results:
