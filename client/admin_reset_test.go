@@ -40,11 +40,11 @@ func (conn resettingConn) Read(buffer []byte) (int, error) {
 // A wait continues only after connect.CodeUnavailable.
 func TestListingIsUnavailableAfterTheLastBrokersReset(t *testing.T) {
 	for name, receivedSize := range map[string]int64{"before the header": 0, "within the body": 40_000} {
-		t.Run(name, func(t *testing.T) {
+		runSubtestInBubble(t, name, func(t *testing.T) {
 			var remainingSize atomic.Int64
 			remainingSize.Store(math.MaxInt64)
 			admin := newFakeCluster(t).newClient(Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-				conn, err := new(net.Dialer).DialContext(ctx, network, address)
+				conn, err := dialFake(ctx, network, address)
 				if err != nil {
 					return nil, err
 				}
