@@ -3,8 +3,11 @@ package failures
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,10 +72,18 @@ func (fleet *reuseFleet) startSecondIncarnation() (sessions []*duplex.Session) {
 	return sessions
 }
 
+// visibleFiles omits hidden files. Those of a running agent are temporary, and vanish during a copy.
+type visibleFiles struct{ fs.FS }
+
+func (files visibleFiles) ReadDir(name string) ([]fs.DirEntry, error) {
+	entries, err := fs.ReadDir(files.FS, name)
+	return slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return strings.HasPrefix(entry.Name(), ".") }), err
+}
+
 func copyDirectory(t *testing.T, source string) string {
 	t.Helper()
 	destination := filepath.Join(t.TempDir(), "copy")
-	if err := os.CopyFS(destination, os.DirFS(source)); err != nil {
+	if err := os.CopyFS(destination, visibleFiles{os.DirFS(source)}); err != nil {
 		t.Fatal(err)
 	}
 	return destination
