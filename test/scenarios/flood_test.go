@@ -105,10 +105,15 @@ func repeatUntilStopped(t *testing.T, step func() error) (stop func()) {
 }
 
 // throttleProcess lets a process run for an eighth of the time, so that one guest can send faster than it reads.
-func throttleProcess(t *testing.T, pid int) (stop func()) {
+// The process runs for much less while isAgentSlow is set.
+func throttleProcess(t *testing.T, pid int, isAgentSlow *atomic.Bool) (stop func()) {
 	return repeatUntilStopped(t, func() error {
+		stopDuration := 14 * time.Millisecond
+		if isAgentSlow.Load() {
+			stopDuration = 300 * time.Millisecond
+		}
 		stopErr := unix.Kill(pid, unix.SIGSTOP)
-		time.Sleep(14 * time.Millisecond)
+		time.Sleep(stopDuration)
 		continueErr := unix.Kill(pid, unix.SIGCONT)
 		time.Sleep(2 * time.Millisecond)
 		return errors.Join(stopErr, continueErr)
@@ -127,14 +132,19 @@ func TestGuestsFloodLeavesAnotherTenantsSessionsUnharmed(t *testing.T) {
 	sessions := []*client.Conn{c.OpenEchoSession("neighbor", ""), c.OpenEchoSession("remote", "")}
 	stopFlood := startFlood(t, c, createGuest(t, c, "sender"))
 	defer stopFlood()
-	stopThrottle := throttleProcess(t, c.GetNode("gateway-0").PID)
+	var isAgentSlow atomic.Bool
+	stopThrottle := throttleProcess(t, c.GetNode("gateway-0").PID, &isAgentSlow)
 	defer stopThrottle()
+	host, throttleTime := c.GetNode("host-0"), time.Now()
 	harness.WaitUntil(t, harness.IOTimeout, func() error {
-		if harness.SumMetric(t, c.GetNode("host-0"), hostDrops, limitLabel) == 0 {
+		if harness.SumMetric(t, host, hostDrops, limitLabel) == 0 {
+			// On busy cores, the agent can send more slowly than the throttled gateway reads, and no socket overflows.
+			isAgentSlow.Store(time.Since(throttleTime) > 5*time.Second)
 			return errors.New("no rate limit has dropped a packet of the flood")
 		}
 		return nil
 	})
+	isAgentSlow.Store(false)
 	var durations []time.Duration
 	for index := range echoCount {
 		start := time.Now()
