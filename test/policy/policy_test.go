@@ -85,16 +85,14 @@ func expectReset(t testing.TB, conn net.Conn, expected string) {
 // waitForFeeds returns once each gateway has applied every earlier change, since it confirms a later one.
 func (test policyTest) waitForFeeds() {
 	for _, gateway := range test.ListGateways() {
-		if gateway.State == "ready" {
-			test.RunOvgate("gateway", "drain", gateway.Name)
-			test.RunOvgate("gateway", "undrain", gateway.Name)
-			harness.WaitUntil(test.t, harness.IOTimeout, func() error {
-				if !slices.ContainsFunc(test.ListGateways(), func(row harness.Gateway) bool { return row.Name == gateway.Name && row.State == "ready" }) {
-					return fmt.Errorf("%s is not ready", gateway.Name)
-				}
-				return nil
-			})
-		}
+		test.RunOvgate("gateway", "drain", gateway.Name)
+		test.RunOvgate("gateway", "undrain", gateway.Name)
+		harness.WaitUntil(test.t, harness.IOTimeout, func() error {
+			if !slices.ContainsFunc(test.ListGateways(), func(row harness.Gateway) bool { return row.Name == gateway.Name && row.State == "ready" }) {
+				return fmt.Errorf("%s is not ready", gateway.Name)
+			}
+			return nil
+		})
 	}
 }
 
