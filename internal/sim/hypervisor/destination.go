@@ -50,6 +50,7 @@ func (in *incomingMigration) Open(spec Spec, deviceSocket *string) error {
 	if in.open {
 		return errors.New("a migration is already open on this connection")
 	}
+	in.hypervisor.waitForDeparture(spec.ID)
 	if err := in.hypervisor.reserveID(spec.ID); err != nil {
 		return err
 	}

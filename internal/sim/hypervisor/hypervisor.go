@@ -52,6 +52,8 @@ type Hypervisor struct {
 	machines map[model.VMID]*machine
 	// reserved holds the VMs that are being created, or are migrating here and not committed yet.
 	reserved map[model.VMID]bool
+	// departures has a channel for each VM whose commit is in progress. It is closed when this host has handled the answer.
+	departures map[model.VMID]chan struct{}
 }
 
 // Start returns a Hypervisor that serves config.Listen until Close.
@@ -66,7 +68,10 @@ func Start(config Config) (*Hypervisor, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start hypervisor: %w", err)
 	}
-	h := &Hypervisor{config: config, listener: listener, machines: map[model.VMID]*machine{}, reserved: map[model.VMID]bool{}}
+	h := &Hypervisor{
+		config: config, listener: listener,
+		machines: map[model.VMID]*machine{}, reserved: map[model.VMID]bool{}, departures: map[model.VMID]chan struct{}{},
+	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.workers.Go(h.acceptConnections)
 	if standalone, ok := config.Agent.(*host.Client); ok {
@@ -121,6 +126,30 @@ func (h *Hypervisor) checkOwnership(m *machine) error {
 		return fmt.Errorf("%w: %s", ErrNotFound, m.spec.ID)
 	}
 	return nil
+}
+
+// beginDeparture makes waitForDeparture block until endDeparture.
+func (h *Hypervisor) beginDeparture(id model.VMID) (endDeparture func()) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	ended := make(chan struct{})
+	h.departures[id] = ended
+	return func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		delete(h.departures, id)
+		close(ended)
+	}
+}
+
+// waitForDeparture precedes a VM's return, which its destination can start before this host has read the answer to its commit.
+func (h *Hypervisor) waitForDeparture(id model.VMID) {
+	h.mutex.Lock()
+	ended := h.departures[id]
+	h.mutex.Unlock()
+	if ended != nil {
+		<-ended
+	}
 }
 
 // reserveID claims id until addMachine or releaseID.

@@ -3,8 +3,11 @@ package hypervisor
 import (
 	"context"
 	"errors"
+	"io"
+	"net"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,6 +42,62 @@ func TestMigrateAndReturn(t *testing.T) {
 	expectOwner(source, destination, "ab")
 	source.expectCalls("attach 0", "offer", "pause", "detach 2", "prepare", "resume")
 	destination.expectCalls("prepare", "resume", "offer", "pause", "detach 3")
+}
+
+// heldWriter delays the first write after isArmed is set, and closes held at its start.
+type heldWriter struct {
+	io.Writer
+	isArmed atomic.Bool
+	held    chan struct{}
+}
+
+func (writer *heldWriter) Write(data []byte) (int, error) {
+	if writer.isArmed.Swap(false) {
+		close(writer.held)
+		time.Sleep(200 * time.Millisecond)
+	}
+	return writer.Writer.Write(data)
+}
+
+func TestReturnPrecedesTheAnswerToTheCommit(t *testing.T) {
+	t.Parallel()
+	source, destination, request := startHosts(t, KindNetstack)
+	proxy, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer proxy.Close()
+	answers := &heldWriter{held: make(chan struct{})}
+	destination.agent.setHook("resume", func(context.Context) error {
+		answers.isArmed.Store(true)
+		return nil
+	})
+	var departure errgroup.Group
+	departure.Go(func() error {
+		front, acceptErr := proxy.Accept()
+		back, dialErr := net.Dial("tcp", destination.Address())
+		if err := errors.Join(acceptErr, dialErr); err != nil {
+			return err
+		}
+		defer front.Close()
+		defer back.Close()
+		answers.Writer = front
+		go func() { _, _ = io.Copy(answers, back) }()
+		_, err := io.Copy(back, front)
+		return err
+	})
+	returnRequest := request
+	request.Destination, returnRequest.Destination = proxy.Addr().String(), source.Address()
+	departure.Go(func() error {
+		_, err := source.client.Migrate(t.Context(), request)
+		return err
+	})
+	<-answers.held
+	destination.migrate(returnRequest, OutcomeCompleted)
+	if err := departure.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	expectOwner(source, destination, "aa")
 }
 
 func TestRequestedAborts(t *testing.T) {

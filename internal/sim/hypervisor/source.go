@@ -184,6 +184,7 @@ func (out *outgoingMigration) pauseAgent() error {
 
 func (out *outgoingMigration) commit() error {
 	h, m := out.hypervisor, out.machine
+	defer h.beginDeparture(m.spec.ID)()
 	out.result.Outcome = OutcomeCompleted
 	response, err := callRPC[CommitResponse](h.ctx, out.connection, migrationServiceName+".Commit", CommitRequest{
 		Handoff: out.handoff, Result: out.result, ResumeArgument: out.request.ResumeArgument,
