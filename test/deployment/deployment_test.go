@@ -2,7 +2,6 @@ package deployment
 
 import (
 	"fmt"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -221,7 +220,7 @@ func TestExternalEtcd(t *testing.T) {
 	testenv.RequireProgram(t, "openssl")
 	s := startSite(t, func(s *site) {
 		// Debian 12 has etcd 3.4, which is too old.
-		build := exec.Command("go", "build", "-o", s.getPath("etcd"), "go.etcd.io/etcd/server/v3")
+		build := newBuildCommand("go", "build", "-o", s.getPath("etcd"), "go.etcd.io/etcd/server/v3")
 		build.Dir = harness.GetRepositoryRoot(t)
 		requireSuccess(t, build)
 		s.addMachine("etcd")

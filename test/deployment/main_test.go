@@ -29,6 +29,8 @@ var distributionDirectory string
 
 var distributionBuilds = map[string]*sync.Once{releasedVersion: {}, oldVersion: {}, newVersion: {}}
 
+var nfpmInstallation sync.Once
+
 func TestMain(m *testing.M) {
 	if filepath.Base(os.Args[0]) == "systemctl" {
 		if err := runSystemctl(os.Args[1:]); err != nil {
@@ -58,7 +60,15 @@ func runMakeDist(t *testing.T, version, output string, variables ...string) {
 		source = t.TempDir()
 		requireSuccess(t, exec.Command("bash", "-eo", "pipefail", "-c", `git -C "$0" archive "$1" | tar -x -C "$2"`, root, revision, source))
 	}
-	requireSuccess(t, exec.Command("make", append([]string{"-C", source, "dist", "TOOLS=" + root + "/.tools", "VERSION=" + version, "DIST=" + output}, variables...)...))
+	tools := filepath.Join(root, ".tools")
+	// Parallel builds would each install nfpm, and one could replace the file while another runs it.
+	nfpmInstallation.Do(func() { requireSuccess(t, newBuildCommand("make", "-C", root, "TOOLS="+tools, tools+"/nfpm")) })
+	requireSuccess(t, newBuildCommand(append([]string{"make", "-C", source, "dist", "TOOLS=" + tools, "VERSION=" + version, "DIST=" + output}, variables...)...))
+}
+
+// newBuildCommand has the lowest priority, because a build would take every core from the tests that check deadlines.
+func newBuildCommand(words ...string) *exec.Cmd {
+	return exec.Command("nice", append([]string{"-n", "19"}, words...)...)
 }
 
 // getPackage returns the path of the Debian package with the given version.

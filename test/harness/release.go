@@ -23,10 +23,11 @@ func BuildRelease(t testing.TB) string {
 	t.Helper()
 	root := GetRepositoryRoot(t)
 	// The directory is constant, so that the build cache serves every later run.
+	// The first build would take every core from the tests that check deadlines.
 	directory := filepath.Join(root, ".tools", "release-"+GetReleasedCommit(t))
 	const script = `mkdir -p "$1" && cd "$1" && exec 9< . && flock 9
 		git -C "$2" archive "$3" go.mod go.sum api client cmd internal | tar -x
-		GOFLAGS= go build -buildvcs=false -o bin/ ./cmd/...`
+		GOFLAGS= nice -n 19 go build -buildvcs=false -o bin/ ./cmd/...`
 	if output, err := exec.CommandContext(t.Context(), "sh", "-ec", script, "sh", directory, root, releasedCommit).CombinedOutput(); err != nil {
 		t.Fatalf("build commit %s: %v\n%s", releasedCommit, err, output)
 	}
