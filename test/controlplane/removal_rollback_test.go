@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
@@ -24,7 +23,8 @@ func TestRemovalOutlastsARestoreOnNewMachines(t *testing.T) {
 			for name := range removed {
 				test.RunOvgate("node", "remove", name, "--force")
 			}
-			time.Sleep(3 * time.Second) // The other nodes save the removals.
+			test.waitForSavedRemovals("control-0", pki.RevocationFile, "gateway-0", "host-1")
+			test.waitForSavedRemovals(survivor, "revocations.signed", "gateway-0", "host-1")
 			test.RunSim(append([]string{"node", "kill", "controls", survivor}, others...)...)
 			requireSuccess(t, os.Remove(filepath.Join(test.GetNodeFlag("control-0", "credentials"), pki.RevocationFile)))
 			rollBack()

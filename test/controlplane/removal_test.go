@@ -34,6 +34,21 @@ func (test webTest) waitForLog(name, expected string) {
 	})
 }
 
+// waitForSavedRemovals waits until fileName in the credentials directory of node has each of removedNames.
+func (test webTest) waitForSavedRemovals(node, fileName string, removedNames ...string) {
+	test.t.Helper()
+	path := filepath.Join(test.GetNodeFlag(node, "credentials"), fileName)
+	harness.WaitUntil(test.t, harness.IOTimeout, func() error {
+		content, err := os.ReadFile(path)
+		for _, name := range removedNames {
+			if err == nil && !strings.Contains(string(content), name) {
+				return fmt.Errorf("%s lacks the removal of %s", path, name)
+			}
+		}
+		return err
+	})
+}
+
 func TestForcedRemoval(t *testing.T) {
 	test := startWebTest(t)
 	test.RunSim("vm", "create", "db", "--host=host-1")
@@ -114,7 +129,9 @@ func TestRemovedControlNodeStaysRefusedAfterRestarts(t *testing.T) {
 	requireDatabaseStatus(http.StatusUnauthorized)
 	_, err := test.Connect("web", harness.EchoPort, "this process learns of the removal")
 	requireSuccess(t, err)
-	time.Sleep(time.Second) // The feed reaches the other nodes.
+	for _, name := range []string{"control-0", "gateway-0", "host-1"} {
+		test.waitForSavedRemovals(name, pki.RevocationFile, "stolen")
+	}
 
 	var requestCount atomic.Int32
 	address := startImpostor(t, stolen, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { requestCount.Add(1) }))
