@@ -15,7 +15,9 @@ import (
 // copyClusterDirectory returns the cluster directory of an admin machine, whose changes reach no node by themselves.
 func (test webTest) copyClusterDirectory() string {
 	directory := test.t.TempDir()
-	requireSuccess(test.t, os.CopyFS(directory, os.DirFS(filepath.Join(test.Directory, "credentials"))))
+	// The running nodes write hidden temporary files there, which can vanish during the copy.
+	_, err := harness.Run(test.NewCommand("rsync", "-r", "--exclude=.*", filepath.Join(test.Directory, "credentials")+"/", directory))
+	requireSuccess(test.t, err)
 	return directory
 }
 
