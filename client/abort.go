@@ -7,6 +7,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
@@ -35,7 +36,7 @@ func (c *connection) confirmAbort(isSent bool) {
 func (conn *Conn) deliverAbort() {
 	ctx, cancel := context.WithTimeout(conn.client.lifetime, conn.monitor.options.ClientTimeout)
 	defer cancel()
-	search := &searcher{monitor: conn.monitor}
+	search := &searcher{monitor: conn.monitor, firstSeedCount: seedCount}
 	for backoff := time.Second; ctx.Err() == nil; backoff = min(2*backoff, maxAbortBackoff) {
 		holder := conn.holder.Load()
 		isDelivered, isAbsent := conn.attemptAbort(ctx, holder)
@@ -47,7 +48,7 @@ func (conn *Conn) deliverAbort() {
 			continue
 		}
 		var found atomic.Pointer[ovgatev1.GatewayAddress]
-		denied := search.runRound(ctx, holder.incarnation, conn.listSeeds(), []uint64{conn.id}, func(_ int, gateway *ovgatev1.GatewayAddress) { found.Store(gateway) })
+		denied := search.runRound(ctx, frame.SessionQuery{Holder: model.IncarnationID(holder.incarnation)}, conn.listSeeds(), []uint64{conn.id}, func(_ int, gateway *ovgatev1.GatewayAddress) { found.Store(gateway) })
 		if gateway := found.Load(); gateway != nil {
 			isDelivered, _ = conn.attemptAbort(ctx, newCandidate(gateway))
 		}
