@@ -105,7 +105,7 @@ func TestGoInstall(t *testing.T) {
 	// A private module cache keeps this release out of the user's, which serves the dependencies.
 	directory := t.TempDir()
 	settings := strings.Fields(requireSuccess(t, exec.Command("go", "env", "GOMODCACHE", "GOPROXY")))
-	install := exec.Command("go", "install", "-trimpath", "-modcacherw", module+"/cmd/...@"+oldVersion)
+	install := newBuildCommand("go", "install", "-trimpath", "-modcacherw", module+"/cmd/...@"+oldVersion)
 	install.Dir = directory
 	install.Env = append(os.Environ(), "GOBIN="+directory+"/bin", "GOMODCACHE="+directory+"/modules", "GOFLAGS=", "CGO_ENABLED=0",
 		fmt.Sprintf("GOPROXY=file://%s/cache/download,%s", settings[0], settings[1]), "GONOPROXY="+module, "GONOSUMDB=*",
