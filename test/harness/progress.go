@@ -39,6 +39,18 @@ func (progress *Progress) GetTotal() int64 {
 	return progress.samples[len(progress.samples)-1].total
 }
 
+// GetTotalAt returns the sum of the counts that were added before instant.
+func (progress *Progress) GetTotalAt(instant time.Time) (total int64) {
+	progress.mutex.Lock()
+	defer progress.mutex.Unlock()
+	for _, sample := range progress.samples {
+		if sample.time.Before(instant) {
+			total = sample.total
+		}
+	}
+	return total
+}
+
 // GetLongestGap returns the longest time without progress between start and end.
 func (progress *Progress) GetLongestGap(start, end time.Time) (longest time.Duration) {
 	progress.mutex.Lock()

@@ -192,9 +192,13 @@ func TestStallEndsWithLateFeedRecord(t *testing.T) {
 	migration := migrateToNextHost(c, 0, getBlackout(0))
 	waitForProof(t, shell.streams...)
 	// The record of the pause arrives first, and names the new host.
-	stall := shell.streams[0].GetLongestGap(migration.PauseTime, time.Now())
-	if limit := getBlackout(0) + recordDelay + maxStall; stall < recordDelay-getBlackout(0) || stall > limit {
-		t.Errorf("the shell stalled for %s with records delayed by %s, expected that delay and at most %s", stall, recordDelay, limit)
+	s, earliestArrival := shell.streams[0], migration.PauseTime.Add(recordDelay-getBlackout(0))
+	if stall, limit := s.GetLongestGap(migration.PauseTime, time.Now()), getBlackout(0)+recordDelay+maxStall; stall > limit {
+		t.Errorf("the shell stalled for %s with records delayed by %s, expected at most %s", stall, recordDelay, limit)
+	}
+	// One reply can have left the guest before the pause, and be read at any later time.
+	if count := s.GetTotalAt(earliestArrival) - s.GetTotalAt(migration.ResumeTime); count >= s.proofCount {
+		t.Errorf("the shell made %d round trips before the record's arrival, expected a stall", count)
 	}
 	if err := shell.finish(); err != nil {
 		t.Error(err)
