@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -32,24 +33,26 @@ func newCongestedPath(t *testing.T) (path testPath, sent *sendRecorder, start ti
 }
 
 func TestCongestedGatewayGetsNoCopiesForOnePeriod(t *testing.T) {
-	t.Parallel()
-	_, sent, start := newCongestedPath(t)
-	receiveValue(t, sent.packets)
-	if elapsed := time.Since(start); elapsed < congestionPeriod {
-		t.Errorf("the first copy left %s after the probe, expected at least %s", elapsed, congestionPeriod)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		_, sent, start := newCongestedPath(t)
+		receiveValue(t, sent.packets)
+		if elapsed := time.Since(start); elapsed < congestionPeriod {
+			t.Errorf("the first copy left %s after the probe, expected at least %s", elapsed, congestionPeriod)
+		}
+	})
 }
 
 func TestCongestedGatewayGetsTheCopiesThatItRequests(t *testing.T) {
-	t.Parallel()
-	const errorCount = 16
-	path, sent, _ := newCongestedPath(t)
-	lost := packet.EmptySegment{Source: testVM.Address.As4(), Destination: ingressAddress.As4(), SourcePort: 22, DestinationPort: 22, Sequence: 100}
-	message := lost.EncodeUnreachable()
-	for range errorCount {
-		path.receiveDatagram(path.encodeDatagram(message[:]))
-	}
-	if count := len(sent.packets); count == 0 || count >= errorCount {
-		t.Errorf("%d ICMP errors caused %d copies, expected one for the burst", errorCount, count)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		const errorCount = 16
+		path, sent, _ := newCongestedPath(t)
+		lost := packet.EmptySegment{Source: testVM.Address.As4(), Destination: ingressAddress.As4(), SourcePort: 22, DestinationPort: 22, Sequence: 100}
+		message := lost.EncodeUnreachable()
+		for range errorCount {
+			path.receiveDatagram(path.encodeDatagram(message[:]))
+		}
+		if count := len(sent.packets); count == 0 || count >= errorCount {
+			t.Errorf("%d ICMP errors caused %d copies, expected one for the burst", errorCount, count)
+		}
+	})
 }

@@ -119,7 +119,9 @@ func newTestPath(t testing.TB, port Port, interceptor tunnel.Interceptor) testPa
 // newRecordedPath has a guest that ignores what it receives.
 func newRecordedPath(t testing.TB) (testPath, *sendRecorder) {
 	recorder := &sendRecorder{packets: make(chan tunnelPacket, 1024), probes: make(chan tunnel.Probe, 1024)}
-	return newTestPath(t, NewMemoryPort(func([][]byte) {}), recorder), recorder
+	path := newTestPath(t, NewMemoryPort(func([][]byte) {}), recorder)
+	time.Sleep(time.Nanosecond) // The plane's uptime must be positive, also in a synctest bubble.
+	return path, recorder
 }
 
 func (path testPath) encodeDatagram(data []byte) []byte {

@@ -1,0 +1,70 @@
+# Unit tests that failed by chance
+
+This continues [racing-tests.md](racing-tests.md) for the packages outside `test/`. None of the failures was a defect of the product.
+
+## A crossing that did not happen
+
+`TestDataAfterASecondResumeKeepsTheSmallWindow` failed in CI with a stall of 2.66 s. Random sleeps of 2 to 300 ms in its driver gave 2.58 to 3.16 s in 4 of 200 runs. The two packet logs that I read had one cause:
+
+1. A sleep before the pause raised the guest's retransmission timeout from about 220 to 300 ms.
+2. Its last retransmission then came about 100 ms before the resume, instead of 1.5 s.
+3. The test sends ICMP errors to make the guest retransmit. Linux does that at once only if a whole timeout has passed since its last retransmission, so it sent nothing.
+4. The test took the next packet, a bare ACK, for the retransmission. The gateway rightly chose no small window, and the guest had the known fault of an idle BBR guest.
+
+The CI log has no packets, so only the stall ties that failure to this cause. A failed test now prints its last 250 packets.
+
+My first guess was the sleeps of 20 ms that waited for the guest's writes. They caused no failure that I read. My first fix only waited for the retransmission inside the path. That delayed the gateway's ACK by 530 ms, which the gateway deliberately treats as another case, and 1 of 500 runs of the neighboring test stalled for 8.8 s. The pause now also lasts until the last retransmission is a second old.
+
+| The driver before | Now |
+| --- | --- |
+| A goroutine made the guest's writes, and a sleep waited for them. | The driver writes. |
+| A goroutine read the TUN device, so an empty queue proved nothing. | The driver reads it. |
+| `runFor(3 ms)` could end without an iteration after a wait for a CPU. | It also waits until no packet is pending. |
+| Timers expired while their answers were unread. | They wait, as in the event loop. |
+| The clock stood still between two calls, while the guest's ran. | It follows real time. |
+
+With the same sleeps, limited to a third of the time, 300 runs of each crossing test and 33 of all tests with a driver then passed. Without that limit, the sleeps alone can add up to the 2 s of the assertion. So did a draft whose reader blocked in `poll`, in 10 of 1,000 runs on two shared cores. I read one of those logs, which showed slow but steady progress.
+
+The tests detect at least what they did. Each number is the count of failed tests and subtests in one run, and the new tests' failures include all of the old ones'.
+
+| Removed from the product | Before | Now |
+| --- | --- | --- |
+| The small window while the ACK is held | 1 | 1 |
+| The wait of data for the first repeat of the release | 1 | 1 |
+| `hasVoidReports` | 5 | 5 |
+| The SACK's wait for the minimum round trip | 2 | 2 |
+| The detection of loss | 20 | 20 |
+| The whole repair | 33 | 42 |
+
+## The client's tests on a simulated clock
+
+`TestCrashAfterANewTransferStartsASearch` failed in both of its first two disturbed runs, probably because the search after a crash has 500 ms. Many other tests of the client assumed that a TLS handshake ends within the hedge delay of 300 ms. They now run in `testing/synctest` bubbles, over connections in memory. The package takes 3 s instead of 49, and covers the same 81.1% of statements.
+
+Such a connection never blocks a write. A goroutine that waits for a mutex stops the bubble's clock, and `crypto/tls` holds one while it writes.
+
+Three tests of the agent's copies in `host/datapath` moved too. They first failed in a bubble, where the uptime is 0, which means "never" to the connection table.
+
+## A deletion before the count
+
+`runner.TestRunDrivesMigrationsAndFaults` failed in 1 of 12 runs with 47 of 50 sessions open, 2 s after the ramp-up. Its workload deleted a VM at 1 s, which has 3 sessions in about half of the runs. They had to reconnect to the replacement within a second, with a backoff. A sleep of 0.7 s in the replacement failed none of 4 runs, and one of 0.9 s failed 2 of 5 with the same message. The second deletion was within 10 ms of the count. Both now follow it, and 5 of 5 runs passed with that sleep. `test/machines` uses the same workload.
+
+## What found nothing
+
+| Disturbance | What it shows |
+| --- | --- |
+| `SIGSTOP` for 30 to 300 ms, after a mean of 0.1 to 1.5 s | Upper bounds in real time |
+| A build overlay of the Go runtime that sleeps for 0.5 to 64 ms at random goroutine switches, mutex operations, channel sends and socket calls, mostly at rarely used call sites | Assertions that follow an asynchronous effect |
+| Receive packet steering on `lo` | Tests that expect loopback to be synchronous |
+
+The overlay stops the only processor of `TestConcurrentDialsLeaveTheRunQueueShort`, whose handshakes then time out. That test passed 8 of 8 runs with a quarter of a core, and is unchanged.
+
+## What stays on real time
+
+| Tests | Reason |
+| --- | --- |
+| `gateway/tcp` with a Linux guest, `host`, `host/datapath`, `gateway/loop`, `gateway/clientleg`, `cli/relay`, `net/rawsocket`, `protocol/tunnel` | They test sockets, devices or timers of the kernel. |
+| `gateway/tcp` with a gVisor peer | They share the driver and the test body with the Linux guest. |
+| `client/conn_test.go` | It tests full socket buffers, resets and deadlines. |
+| `TestConcurrentDialsLeaveTheRunQueueShort` | It measures Go's scheduler. |
+| `control`, `control/store`, `control/mirror`, `control/audit` | Embedded etcd has sockets and a disk. |
+| `sim`, `bench` | They start processes, or use the machine's monotonic clock, which those processes share. |
