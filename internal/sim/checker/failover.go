@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -72,6 +73,13 @@ func (checker *checker) getContinuationTime(session *session, failover Transfer)
 	return continuationTime
 }
 
+// checkFailoverWait bounds the wait that listFailoverWaits excludes from the stalls: a session continues by the time at which it would have to be reset.
+func (checker *checker) checkFailoverWait(session *session, fault Fault, failover Transfer) {
+	if session.vm.blackouts.measureOutside(fault.Start, checker.getContinuationTime(session, failover)) > int64(checker.getResetPromise(session)) {
+		checker.addCount(countSilentHangs, 1, session, fmt.Sprintf("no failover in time after %s at %.3f s", fault.Type, checker.toSeconds(fault.Start)))
+	}
+}
+
 // measureFailovers takes one sample for each failure of the holder of a session that allows failover. A session that it has reset never continues.
 func (checker *checker) measureFailovers() {
 	var delays []int64
@@ -80,6 +88,7 @@ func (checker *checker) measureFailovers() {
 		for _, session := range checker.sessions {
 			if failover, isFound := session.findFailover(fault); isFound {
 				checker.report.Faults[index].FailoverCount++
+				checker.checkFailoverWait(session, fault, failover)
 				delays = append(delays, session.vm.blackouts.measureOutside(verdictTime, checker.getContinuationTime(session, failover)))
 			} else if session.isOpened() && checker.allowsFailover(session) && session.faultIndex == index && !session.lostItsVM && session.sides[record.Client].endType == record.EventReset {
 				checker.addExample("failover_p999_ms", session, "did not fail over")

@@ -17,6 +17,8 @@ func TestFailoverCountsFromTheVerdict(t *testing.T) {
 	}{
 		"in_time":              {14900, none, nil, nil},
 		"late":                 {15100, none, nil, []string{"failover_p999_ms is 2100"}},
+		"at_the_limit":         {50000, none, nil, []string{"failover_p999_ms is 37000"}},
+		"after_the_limit":      {50001, none, map[string]int64{countSilentHangs: 1}, []string{"failover_p999_ms is 37001"}},
 		"reset":                {none, 20000, nil, []string{"failover_p999_ms is inf"}},
 		"reset_after_failover": {13500, 20000, map[string]int64{countLostSessions: 1}, nil},
 		"hang":                 {none, 50001, map[string]int64{countSilentHangs: 1}, []string{"failover_p999_ms is inf"}},
