@@ -26,6 +26,9 @@ type checker struct {
 
 	caseCounts map[string]int
 	violations map[string][]string
+	// longestStall is the longest interval that ruleStall has counted, and longestStallSession its session's ID.
+	longestStall        span
+	longestStallSession uint64
 }
 
 func checkHistory(h *history) *checker {
@@ -71,6 +74,7 @@ func checkHistory(h *history) *checker {
 		c.checkRevocation(revocation)
 	}
 	c.checkAddresses()
+	c.checkSessionLimit()
 	for _, offer := range h.Offers {
 		c.checkOffer(offer)
 	}
@@ -91,6 +95,7 @@ func (c *checker) report(t *testing.T, requiredRules ...string) {
 		c.Run.getDuration().Round(time.Second), len(c.Sessions), len(c.Pauses), len(c.Removals), len(c.transfers), len(c.Faults), len(c.Offers), len(c.Calls))
 	t.Logf("%d sessions began without a broker, and %d of separate users had heartbeat datagrams",
 		c.countSessions(func(s sessionRecord) bool { return s.HasSkippedBroker }), c.countSessions(func(s sessionRecord) bool { return s.HasDatagrams }))
+	t.Logf("the longest stall lasted %s, %s, in session %d", c.longestStall.getDuration().Round(time.Millisecond), c.longestStall, c.longestStallSession)
 	t.Logf("timers were up to %s late; by over %s during %v", c.MaxSchedulingDelay.Round(time.Millisecond), minStall, c.LateTimers)
 	for _, rule := range slices.Sorted(maps.Keys(c.violations)) {
 		found := c.violations[rule]
@@ -156,11 +161,16 @@ func (c *checker) findLosses(s sessionRecord, end time.Time) []faultRecord {
 	})
 	// The losing side may learn the verdict only with the first heartbeat after the partition.
 	for _, fault := range c.findFaults("", interval.shift(-deliveryAllowance, 0), networkPartition) {
-		if fault.Sides.IsOnLosingSide(s.Gateway) {
+		if fault.Sides.IsOnLosingSide(s.Gateway) || isIsolated(fault.Sides, s.Gateway) {
 			losses = append(losses, fault)
 		}
 	}
 	return losses
+}
+
+// isCertainLoss reports whether s was open at loss, which findLosses has returned, and could be on no other gateway.
+func (c *checker) isCertainLoss(s sessionRecord, loss faultRecord) bool {
+	return s.Dial.End.Before(loss.Inner.Start) && len(c.listPossibleHolders(s, loss)) == 1
 }
 
 func (c *checker) isRemovedBy(vm string, moment time.Time) bool {

@@ -28,6 +28,8 @@ const (
 	gatewayDeadlineDrain = "gateway-deadline-drain"
 	gatewayTransferDrain = "gateway-transfer-drain"
 	gatewayTermination   = "gateway-termination"
+	gatewayUpgrade       = "gateway-upgrade"
+	gatewayHostCut       = "gateway-cut-from-hosts"
 	hostKill             = "host-kill"
 	hostFreeze           = "host-freeze"
 	hostCut              = "host-cut-from-gateways"
@@ -52,6 +54,7 @@ const (
 	networkRebalancing   = "network-rebalancing"
 	networkClientReset   = "network-client-reset"
 	networkClientAddress = "network-client-address"
+	networkSuspension    = "network-tenant-suspension"
 )
 
 // injectFunc applies a fault to the node of record, and returns the function that ends it.
@@ -102,6 +105,10 @@ func getFault(kind string) fault {
 		{kind: gatewayDeadlineDrain, duration: 2 * time.Second, inject: newDrain("--deadline", "2s", "--transfer=false", "--wait"), finish: probeAdmission},
 		{kind: gatewayTransferDrain, duration: time.Second, inject: newDrain("--transfer", "--wait"), finish: probeAdmission},
 		{kind: gatewayTermination, endsProcess: true, inject: terminateGateway, finish: waitForGateway},
+		{kind: gatewayUpgrade, endsProcess: true, inject: upgradeGateway, finish: waitForGateway},
+		// The sessions have usually moved after 10 s.
+		{kind: gatewayHostCut, duration: 15 * time.Second, inject: newCut("hosts")},
+		{kind: networkSuspension, duration: revocationLimit + time.Second, inject: suspendTenant},
 		{kind: networkRebalancing, inject: rebalanceGateways},
 		{kind: networkClientReset, duration: time.Second, inject: newClientFault(resetSocket)},
 		// A client notices the silence within this duration.

@@ -160,6 +160,8 @@ type history struct {
 	MaxSchedulingDelay time.Duration
 
 	HasFailover bool
+	// SessionLimit is that of limitedTenant, or 0.
+	SessionLimit int
 
 	Run         span
 	Nodes       []string
@@ -173,6 +175,7 @@ type history struct {
 	Offers      []offerRecord
 	Admissions  []admissionRecord
 	Revocations []revocationRecord
+	Withdrawals []withdrawalRecord
 	Epochs      []epochRecord
 	Calls       []apiRecord
 }

@@ -9,6 +9,13 @@ import (
 	"github.com/ovgate/ovgate/test/harness"
 )
 
+// isIsolated reports whether node is alone on its side. Such a gateway ends by itself, whether or not a side has a quorum.
+func isIsolated(p harness.Partition, node string) bool { return len(p.GetSide(node)) == 1 }
+
+func hasIsolatedGateway(p harness.Partition) bool {
+	return slices.ContainsFunc(p, func(side []string) bool { return getRole(side[0]) == "gateway" && isIsolated(p, side[0]) })
+}
+
 // hasLosingGateway reports whether a gateway that still hears another node is on a losing side.
 func hasLosingGateway(p harness.Partition) bool {
 	return slices.ContainsFunc(p, func(side []string) bool {
@@ -42,6 +49,7 @@ func listPartitionFaults() []fault {
 		newPartitionFault(3, acceptAny),
 		newPartitionFault(2, hasNoWinner),
 		newPartitionFault(3, hasHostsWithoutQuorum),
+		newPartitionFault(3, func(p harness.Partition) bool { return hasNoWinner(p) && hasIsolatedGateway(p) }),
 		newPartitionFault(2, func(p harness.Partition) bool { return cutsOffHosts(p) && hasHostsWithoutQuorum(p) }),
 		newPartitionFault(2, func(p harness.Partition) bool { return hasLosingGateway(p) && !winsWithHosts(p) }),
 		newPartitionFault(2, func(p harness.Partition) bool { return hasLosingGateway(p) && !winsWithControls(p) }),

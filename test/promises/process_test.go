@@ -24,6 +24,8 @@ var violationPattern = regexp.MustCompile(`\d+ violations of ".*\n.{0,500}|the h
 //
 // The recorder's own delays count as stalls. The race detector stops a whole process whenever it resets
 // its shadow memory, and both the frequency and the length of those stops grow with the process's load.
+// And Linux divides CPU time among sessions first. Each node leads one, so the recorder does too. It would
+// otherwise share one node's weight with the other recorders, the other test packages and the compiler.
 func runInOwnProcess(t *testing.T) (isOwnProcess bool) {
 	t.Helper()
 	return runInProgram(t, os.Executable)
@@ -56,7 +58,7 @@ func runInProgram(t *testing.T, getProgram func() (string, error)) (isOwnProcess
 	// The parent-death signal is tied to the thread that starts the process.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
 	output, err := command.CombinedOutput()
 	if t.Logf("%s", output); err != nil || !strings.Contains(string(output), "--- PASS: "+t.Name()+" ") {
 		// A truncated log may keep only the end, which the nodes' logs would otherwise fill.

@@ -18,7 +18,8 @@ var (
 	duration        = flag.Duration("duration", 0, "minimum length of a run, which otherwise injects each fault once")
 	vmCount         = flag.Int("vms", 6, "number of VMs")
 	clientCount     = flag.Int("clients", 32, "number of concurrent sessions")
-	isExtended      = flag.Bool("extended", false, "add separate users, token deletions, and changes of the network's MTU and delay")
+	isExtended      = flag.Bool("extended", true, "include separate users, token deletions, and changes of the network's MTU and delay")
+	hasFeatures     = flag.Bool("features", false, "add the clusters with upgrades in place, a degraded gateway, policies and disturbed failovers")
 	outputDirectory = flag.String("output", "", "existing `directory` for the recorded histories and the nodes' logs")
 	historyPath     = flag.String("history", "", "recorded history `file` that TestSavedHistory checks")
 )
@@ -218,6 +219,12 @@ func TestRolledBackDeadlinesKeepPromises(t *testing.T) {
 func requireExtendedRun(t *testing.T) {
 	if !*isExtended {
 		t.Skip("needs -extended")
+	}
+}
+
+func requireFeatureRun(t *testing.T) {
+	if !*hasFeatures {
+		t.Skip("needs -features")
 	}
 }
 

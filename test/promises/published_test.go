@@ -215,8 +215,10 @@ func (c *checker) checkPublishedSession(s sessionRecord) {
 	} else {
 		// A session that begins after a loss has ended belongs to the next incarnation.
 		hasLoss := len(losses) > 0 && !s.ConnectTime.After(losses[len(losses)-1].Inner.End)
-		c.expect(rulePublicSurvival, s.Result == resultEOF || s.Result == resultAborted ||
-			(s.Result == resultReset && (hasLoss || c.isRemovedBy(s.VM, s.EndTime) || c.isResetRequested(s, s.EndTime))), "%s", s)
+		isExplained := s.Result == resultEOF || s.Result == resultAborted ||
+			(s.Result == resultReset && (hasLoss || c.isRemovedBy(s.VM, s.EndTime) || c.isResetRequested(s, s.EndTime)))
+		c.expect(rulePublicSurvival, isExplained, "%s", s)
+		c.checkUpgrades(s, isExplained)
 	}
 	if s.SentBytes == 0 {
 		return // The connect failed.

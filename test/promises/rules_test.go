@@ -93,6 +93,7 @@ func (c *checker) checkSession(s sessionRecord) {
 			c.expect(ruleOutage, s.Gateway == "" || s.Dial.End.After(outage.Inner.End), "%s; %s", s, outage)
 		}
 	}
+	c.checkPolicy(s)
 	if s.Gateway == "" {
 		c.checkFailedDial(s)
 		return
@@ -111,13 +112,15 @@ func (c *checker) checkSession(s sessionRecord) {
 	c.checkStreams(s)
 	c.checkEnds(s)
 	c.checkStalls(s, losses)
+	c.checkUpgrades(s, isExplained)
+	c.checkDegradation(s)
 	if c.HasFailover {
 		c.checkFailover(s, losses)
 		return
 	}
 	for _, loss := range losses {
 		switch holders := c.listPossibleHolders(s, loss); {
-		case !s.Dial.End.Before(loss.Inner.Start) || len(holders) > 1:
+		case !c.isCertainLoss(s, loss):
 		case holders[0] == s.Gateway:
 			c.checkResets(s, loss, ruleClientReset)
 		default:
@@ -130,9 +133,12 @@ func (c *checker) checkSession(s sessionRecord) {
 	c.checkDrains(s)
 }
 
-// isResetRequested reports whether the guest or a drain's deadline explains a reset of s at resetTime.
+// isResetRequested reports whether the guest, a withdrawal of access or a drain's deadline explains a reset of s at resetTime.
 func (c *checker) isResetRequested(s sessionRecord, resetTime time.Time) bool {
 	if guest := c.guests[s.ID]; guest.Result == resultAborted && guest.Time.Before(resetTime) {
+		return true
+	}
+	if slices.ContainsFunc(c.listWithdrawals(s), func(call span) bool { return call.Start.Before(resetTime) }) {
 		return true
 	}
 	return len(c.findFaults(s.Gateway, span{resetTime.Add(-deliveryAllowance), resetTime}, gatewayDeadlineDrain)) > 0
@@ -193,7 +199,11 @@ func (c *checker) checkFailedDial(s sessionRecord) {
 		isExplained = c.isRemovedBy(s.VM, s.EndTime)
 	case client.CodeIngressUnavailable:
 		isExplained = c.isRemovedBy(s.VM, s.EndTime) || len(c.findFaults("", s.Dial, controlOutages...)) > 0 ||
-			len(c.findHostFaults(s.VM, s.Dial, hostOutages...)) > 0 || c.mayLackCoverage(s)
+			len(c.findHostFaults(s.VM, s.Dial, hostOutages...)) > 0 || c.mayLackCoverage(s) || c.mayHideSessionLimit(s)
+	case client.CodePermissionDenied:
+		isExplained = len(c.findSuspensions(s, s.Dial)) > 0
+	case client.CodeResourceExhausted:
+		isExplained = c.SessionLimit > 0 && s.isOfLimitedTenant()
 	}
 	c.expect(ruleDial, isExplained, "%s; dial %s", s, s.Dial)
 }
@@ -290,18 +300,29 @@ func (c *checker) checkStalls(s sessionRecord, losses []faultRecord) {
 		}
 		return cut.Sides.Separates(host, s.Gateway)
 	})
-	for _, fault := range slices.Concat(losses, c.findFaults(s.Gateway, c.Run, gatewayShortFreeze), c.findFaults("", c.Run, networkLoss, networkClientAddress)) {
+	for _, fault := range slices.Concat(c.findFaults(s.Gateway, c.Run, gatewayShortFreeze), c.findFaults("", c.Run, networkLoss, networkClientAddress)) {
 		outages = append(outages, fault.Outer)
 	}
-	if s.Result == string(client.CodeGatewayLost) {
-		// A restart ends its fault, but not the loss of the incarnation. No byte is due while the client awaits its reset.
-		for _, loss := range losses {
+	for _, loss := range losses {
+		if c.HasFailover {
+			outages = append(outages, c.getFailoverWait(s, loss))
+		} else {
+			outages = append(outages, loss.Outer)
+		}
+	}
+	for _, loss := range losses {
+		// A restart ends its fault, but not the loss of the incarnation. No byte is due while the client awaits its
+		// reset, or until its planned abort if that comes first. checkResets bounds both.
+		if s.Result == string(client.CodeGatewayLost) || (s.Result == resultAborted && !c.HasFailover && c.isCertainLoss(s, loss)) {
 			outages = append(outages, span{loss.Inner.Start, c.findQuorumSilence(s.Gateway, loss.Inner.Start).Add(resetLimit)})
 		}
 	}
-	outages = sortSpans(append(outages, c.listFailoverWaits(losses)...))
+	outages = sortSpans(append(outages, c.listDegradedWaits(s)...))
 	for _, stall := range stalls {
 		remainder := findLongestRemainder(stall, outages)
+		if remainder.getDuration() > c.longestStall.getDuration() {
+			c.longestStall, c.longestStallSession = remainder, s.ID
+		}
 		c.expect(ruleStall, remainder.getDuration() <= stallLimit, "%s; it stalled for %s, %s%s",
 			s, remainder.getDuration(), remainder, c.guestStalls[s.ID])
 	}
@@ -314,6 +335,10 @@ func (c *checker) checkResets(s sessionRecord, loss faultRecord, clientRule stri
 	guest, isKnown := c.guests[s.ID]
 	if !isKnown || c.mayBeUntracked(s) || getBehavior(s.ID) == behaviorSlowRead {
 		return // A slow reader notices its reset late. ruleGuestEnd applies to it.
+	}
+	if loss.Kind == networkPartition && loss.Sides.FindWinningSide() == nil {
+		// The isolated gateway reaches its clients, but no host gets a verdict until the partition ends.
+		silenceStart = loss.Outer.End
 	}
 	if deadline = c.getGuestDeadline(s, silenceStart); deadline.Before(c.Run.End) {
 		c.expect(ruleGuestReset, guest.Result != "" && !guest.Time.After(deadline), "%s; %s; %s, %s after the deadline", s, loss, guest, guest.Time.Sub(deadline))

@@ -59,6 +59,10 @@ type scenario struct {
 	hasTransfers bool
 	// hasFailover is client.Options.Failover for the sessions.
 	hasFailover bool
+	// hasWithdrawals adds users whose access ends during their sessions. It needs a control plane without faults.
+	hasWithdrawals bool
+	// sessionLimit is the --max-sessions of limitedTenant, or 0.
+	sessionLimit int
 	// keepsVMs disables the random deletions.
 	keepsVMs bool
 	// hasGuestFaults makes one guest change its MAC address, and another lose a socket.
@@ -104,6 +108,8 @@ type run struct {
 	// hasExpiredDeadline is set from the end of a drain's wait until its undrain.
 	hasExpiredDeadline atomic.Bool
 	drainProbes        sync.WaitGroup
+	// replacements holds each gateway's last upgrade. It belongs to the one schedule that has upgrades.
+	replacements map[string]*replacement
 }
 
 func requirePrivileges(t *testing.T) {
@@ -125,6 +131,7 @@ func recordHistory(t *testing.T, s scenario) *history {
 		flags = append(flags, "--standalone-agents", "--host-flag=--api-socket="+agentSocket)
 	}
 	r := &run{scenario: s, t: t, cluster: harness.Start(t, flags...), history: &history{}, hostDeaths: hostDeaths{times: map[string]time.Time{}}}
+	r.replacements = map[string]*replacement{}
 	r.operator = r.cluster.NewClient(client.Options{})
 	r.indexNodes()
 	if s.publishesServices {
@@ -143,7 +150,7 @@ func recordHistory(t *testing.T, s scenario) *history {
 		t.FailNow()
 	}
 	r.runWorkload()
-	r.history.HasFailover = s.hasFailover
+	r.history.HasFailover, r.history.SessionLimit = s.hasFailover, s.sessionLimit
 	if s.hasTransfers {
 		r.recordTransfers()
 	}
@@ -189,6 +196,9 @@ func (r *run) createTenants() {
 		token, err := r.operator.Admin().CreateToken(r.t.Context(), &ovgatev1.CreateTokenRequest{Tenant: tenant, User: "developer", Role: "member"})
 		r.reportError(err)
 		r.tokens[tenant] = token.GetSecret()
+	}
+	if r.sessionLimit > 0 {
+		r.cluster.RunOvgate("tenant", "update", limitedTenant, "--max-sessions", fmt.Sprint(r.sessionLimit))
 	}
 }
 
@@ -246,6 +256,11 @@ func (r *run) startClients(ctx context.Context, start func(task func(*rand.Rand)
 			start(func(random *rand.Rand) { r.runUser(ctx, random, index) })
 		}
 		start(func(random *rand.Rand) { r.runRevocations(ctx, random) })
+	}
+	if r.hasWithdrawals {
+		for _, user := range []string{"first", "second", "third"} {
+			start(func(random *rand.Rand) { r.runWithdrawals(ctx, random, user) })
+		}
 	}
 	if !r.usesCommands {
 		return

@@ -95,6 +95,8 @@ func (r *run) startGuest(name string) error {
 	command := r.cluster.NewSimCommand("vm", "exec", name, "--", program, guestCommand, name)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.Env = append(command.Env, "GOMAXPROCS=1")
+	// A guest has its own share of the CPU time, as a node does.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput
 	output, err := command.StdoutPipe()

@@ -195,6 +195,16 @@ func (c *checker) listHolders(s sessionRecord, interval span) []string {
 	return holders
 }
 
+// findTransferTime returns the time of the first move of s after start.
+func (c *checker) findTransferTime(s sessionRecord, start time.Time) (moveTime time.Time, hasMoved bool) {
+	for _, transfer := range c.transfers[s.GatewaySessionID] {
+		if transfer.Time.After(start) {
+			return transfer.Time, true
+		}
+	}
+	return time.Time{}, false
+}
+
 // listPossibleHolders returns the gateways whose loss at the start of fault may end s.
 func (c *checker) listPossibleHolders(s sessionRecord, fault faultRecord) []string {
 	return c.listHolders(s, span{fault.Outer.Start, fault.Inner.Start}.shift(-transferUncertainty, transferUncertainty))

@@ -62,7 +62,7 @@ func (u *user) dialSocket(ctx context.Context, network, address string) (net.Con
 func (r *run) runUser(ctx context.Context, random *rand.Rand, userIndex int) {
 	s, usesStandbys := r.slots[userIndex/3%len(r.slots)], userIndex%3 == 2
 	u := &user{blocksUDP: userIndex%3 == 1}
-	dialer := r.cluster.NewClient(client.Options{DialContext: u.dialSocket}).WithToken(r.tokens[s.tenant])
+	dialer := r.cluster.NewClient(client.Options{Failover: r.hasFailover, DialContext: u.dialSocket}).WithToken(r.tokens[s.tenant])
 	for ctx.Err() == nil {
 		vm, plan := s.current.Load(), drawIdlePlan(random)
 		if usesStandbys {
