@@ -210,7 +210,8 @@ func (inc *incarnation) recoverSession(conn *clientleg.Conn, client netip.AddrPo
 	if err := conn.SetDeadline(time.Now().Add(recoveryTimeout + commitTimeout)); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
+	// An incarnation that has ended must release the client, whose time for the failover is running.
+	ctx, cancel := context.WithTimeout(inc.streams.ctx, recoveryTimeout)
 	defer cancel()
 	writer := startDeferrals(conn, cancel)
 	defer writer.stopDeferrals()

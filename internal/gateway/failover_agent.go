@@ -170,7 +170,7 @@ func (inc *incarnation) readRecord(ctx context.Context, plan *recovery.Plan, loc
 
 // commitRecovery returns zero and an error if the agent's decision is unknown.
 func (inc *incarnation) commitRecovery(plan *recovery.Plan, location model.Location, term model.Term) (model.FailoverOutcome, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), commitTimeout)
+	ctx, cancel := context.WithTimeout(inc.streams.ctx, commitTimeout)
 	defer cancel()
 	query, commit := plan.GetQuery(), &model.FailoverCommit{PreviousTerm: plan.Record.Term, Term: term, Progress: plan.Record.Progress}
 	for interval := minQueryInterval; ; interval = min(2*interval, maxQueryInterval) {
@@ -183,7 +183,7 @@ func (inc *incarnation) commitRecovery(plan *recovery.Plan, location model.Locat
 			return result.Outcome, err
 		}
 		if !wait.Sleep(ctx, time.Until(retryAt)) || ctx.Err() != nil {
-			return 0, fmt.Errorf("the VM's host has not answered the claim for %v", commitTimeout)
+			return 0, fmt.Errorf("the VM's host has not answered the claim: %w", context.Cause(ctx))
 		}
 	}
 }
