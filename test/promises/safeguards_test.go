@@ -36,6 +36,10 @@ var testNames = map[string]string{
 	"restores":   "TestRestoredStoresKeepPromises",
 	"guests":     "TestGuestsKeepPromises",
 	"transfers":  "TestTransfersKeepPromises",
+	"failover":   "TestFailoverKeepsPromises",
+	"upgrades":   "TestPublishedUpgradesKeepPromises",
+	"policy":     "TestPolicyKeepsPromises",
+	"degraded":   "TestDegradedGatewaysKeepPromises",
 }
 
 var drainCheckEdit = edit{"gateway/gate.go", "case g.status.isDraining() && !g.status.isReplaced:", "case g.status.isTerminating && !g.status.isReplaced:"}
@@ -53,6 +57,16 @@ var safeguards = map[string]safeguard{
 					r.emit(EventConnectionEnded)
 				}
 			}`}}},
+	// A failover begins 6 s late, and still succeeds.
+	"failover_time": {ruleFailoverTime, []edit{{"gateway/failover.go", "writer := startDeferrals(conn, cancel)", "writer := startDeferrals(conn, cancel)\n\ttime.Sleep(6 * time.Second)"}}},
+	// An upgrade resets the published sessions.
+	"upgrades_transfer": {ruleUpgrade, []edit{{"gateway/loop/local_transfer.go", "s.startLocalTransfer(successor, peer)", "s.failAttempt(&ovgatev1.Failure{})"}}},
+	"policy_suspension": {ruleRevocation, []edit{{"gateway/gate.go", "if g.tenants.HasSuspendedSessions() {", "if false {"}}},
+	// Each gateway grants the whole limit.
+	"policy_session_limit": {ruleSessionLimit, []edit{{"control/arbiter/arbiter.go", "load.SessionCount+share.OtherSessionCount", "load.SessionCount"}}},
+	"degraded_transfer":    {ruleDegraded, []edit{{"gateway/degradation.go", "inc.planner.setPlan(planDegraded, transferPlan{isUrgent: true}, inc.getTime())", ""}}},
+	// A gateway that hears no node keeps its sessions.
+	"partitions_isolation": {ruleClientReset, []edit{{"gateway/incarnation.go", "status.isReady && inc.mesh.IsIsolated()", "false"}}},
 	// A host delivers by VNI and address.
 	"vm_id_check": {rulePackets, []edit{{"host/datapath/inbound.go", "batch.target = batch.plane.GetAttachment(batch.header.VM)", `
 		batch.target = nil
@@ -137,7 +151,7 @@ func TestCheckDetectsRemovedSafeguards(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			allowParallelRun(t)
 			prefix, _, _ := strings.Cut(name, "_")
-			arguments := []string{"-test.run=^" + cmp.Or(testNames[prefix], "TestFleetKeepsPromises") + "$", "-extended", "-seed", fmt.Sprint(*seed)}
+			arguments := []string{"-test.run=^" + cmp.Or(testNames[prefix], "TestFleetKeepsPromises") + "$", "-features", "-seed", fmt.Sprint(*seed)}
 			if testNames[prefix] == "" || prefix == "published" {
 				arguments = append(arguments, "-vms=12", "-clients=64")
 			}
