@@ -116,8 +116,9 @@ func (r *guestTimerRepair) checkAnswer(view *repairView, in *incoming, now time.
 	if r.phase != repairProbing {
 		return false
 	}
-	// An ACK for earlier data may be a delayed ACK from the outage.
-	answersProbe := isBareAck && r.attemptCount > 0 && in.acknowledgment.LessThanEq(view.sendUnacknowledged)
+	// An ACK for earlier data may be a delayed ACK from the outage, so the next answer counts. But the Conn
+	// discards an ACK below RCV.NXT, and every later answer would then acknowledge the same data.
+	answersProbe := isBareAck && r.attemptCount > 0 && (in.acknowledgment.LessThanEq(view.sendUnacknowledged) || in.sequence.LessThan(view.next))
 	if !answersProbe && !r.sendNext.LessThan(in.acknowledgment) {
 		if isBareAck && r.attemptCount == 1 {
 			r.attemptCount = 0
