@@ -47,6 +47,8 @@ type fakeGateway struct {
 	// onTrace, if set, runs before each answer about the session. isMute withholds the answers to session queries.
 	onTrace atomic.Pointer[func()]
 	isMute  atomic.Bool
+	// isDown withholds every answer, without a verdict.
+	isDown atomic.Bool
 }
 
 func newFakeFleet(t *testing.T, gatewayCount int) *fakeFleet {
@@ -76,7 +78,7 @@ func newFakeFleet(t *testing.T, gatewayCount int) *fakeFleet {
 func (fleet *fakeFleet) startFakeGateway(name string, incarnation uint64) *fakeGateway {
 	gateway := &fakeGateway{fleet: fleet, name: name, incarnation: incarnation, legs: make(chan *gatewayLeg, 64)}
 	config := fleet.issue(ovgatev1.Role_ROLE_GATEWAY, name).NewServerTLS(frame.ALPN)
-	gateway.listener = admission.New(admission.Config{AnswerPlaintext: gateway.answerQuery}, config).Listen(listenLoopback(fleet.t))
+	gateway.listener = admission.New(admission.Config{AnswerPlaintext: gateway.answerQuery}, config).Listen(fleet.listen())
 	fleet.t.Cleanup(func() { gateway.listener.Close() })
 	go func() {
 		for {
@@ -110,7 +112,7 @@ func (gateway *fakeGateway) answerQuery(input []byte, _ net.Addr) []byte {
 	switch {
 	case !isVerdictQuery && !isSessionQuery:
 		return nil
-	case verdict != nil, isSessionQuery && gateway.isMute.Load():
+	case verdict != nil, gateway.isDown.Load(), isSessionQuery && gateway.isMute.Load():
 		return []byte{}
 	case isVerdictQuery:
 		encoded, _ := frame.EncodeVerdictAnswer(&ovgatev1.VerdictAnswer{Incarnation: uint64(subject), Witness: gateway.incarnation, Verdict: fleet.verdicts[uint64(subject)]})
@@ -133,7 +135,7 @@ func (gateway *fakeGateway) answerQuery(input []byte, _ net.Addr) []byte {
 	return frame.EncodeStreamAnswer(encoded)
 }
 
-// issueVerdict keeps the gateway's port, which another test could otherwise take, but ends its answers.
+// issueVerdict keeps the gateway's listener, but ends its answers.
 func (gateway *fakeGateway) issueVerdict(isRetired bool) {
 	fleet := gateway.fleet
 	signed, err := fleet.control.Sign(&ovgatev1.Verdict{Incarnation: gateway.incarnation, Retired: isRetired})
