@@ -19,6 +19,8 @@ const (
 	hangTimeout = 45 * time.Second
 	// ticketDelay is how long a delayed client holds its tickets before it connects to a gateway.
 	ticketDelay = 1200 * time.Millisecond
+	// bulkClientIndex selects the bulk plan of newEchoPlanner.
+	bulkClientIndex = 3
 )
 
 // sessionPlan is one session's traffic: messages at an interval for a lifetime, and then an orderly
@@ -62,7 +64,7 @@ func newEchoPlanner(clientIndex int) planFunc {
 			plan.lifetime = drawDuration(random, 0, 600*time.Millisecond)
 		case 1, 2:
 			plan.interval = time.Hour
-		case 3:
+		case bulkClientIndex:
 			plan.maxMessageSize, plan.interval = 192<<10, 4*plan.interval
 		}
 		return plan

@@ -11,7 +11,7 @@ import (
 
 const (
 	ruleFailover      = "Failover: a session outlasts its gateway"
-	ruleFailoverTime  = "Failover: a session continues within 5 s"
+	ruleFailoverTime  = "Failover: a session continues within 7 s"
 	ruleFailoverReset = "Failover: a session that does not continue is reset within 40 s"
 
 	failoverResetLimit = 40 * time.Second
@@ -30,7 +30,7 @@ func TestFailoverKeepsPromises(t *testing.T) {
 
 // TestDisturbedFailoverKeepsPromises loses gateways while sessions move, clients reattach, agents restart and the control plane fails.
 func TestDisturbedFailoverKeepsPromises(t *testing.T) {
-	if requireFeatureRun(t); !runInOwnProcess(t) {
+	if requireExtendedRun(t); !runInOwnProcess(t) {
 		return
 	}
 	s := newAgentScenario("disturbed-failover")
@@ -58,12 +58,12 @@ func (c *checker) getFailoverWait(s sessionRecord, loss faultRecord) span {
 	return span{loss.Outer.Start, c.getFailoverDeadline(s, loss)}
 }
 
-// getFailoverDeadline returns the time of the guest's reset without failover. The time starts again with each
-// fault before it that may have met the chosen successor, the control plane or the client's new connection.
+// getFailoverDeadline allows P3's 5 s for the verdict, and the 2 s of docs/failover.md from then on. The time starts again
+// with each fault before it that may have met the chosen successor, the control plane or the client's new connection.
 func (c *checker) getFailoverDeadline(s sessionRecord, loss faultRecord) time.Time {
 	start := c.findQuorumSilence(loss.Node, loss.Inner.Start)
 	for {
-		deadline, latest := c.getGuestDeadline(s, start), start
+		deadline, latest := c.getGuestDeadline(s, start.Add(stallLimit)), start
 		for _, fault := range c.findFaults("", span{start, deadline}, slices.Concat(gatewayLosses, controlOutages, []string{networkClientAddress})...) {
 			restart := fault.Outer.End
 			if slices.Contains(gatewayLosses, fault.Kind) {

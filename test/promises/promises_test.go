@@ -18,8 +18,7 @@ var (
 	duration        = flag.Duration("duration", 0, "minimum length of a run, which otherwise injects each fault once")
 	vmCount         = flag.Int("vms", 6, "number of VMs")
 	clientCount     = flag.Int("clients", 32, "number of concurrent sessions")
-	isExtended      = flag.Bool("extended", true, "include separate users, token deletions, and changes of the network's MTU and delay")
-	hasFeatures     = flag.Bool("features", false, "add the clusters with upgrades in place, a degraded gateway, policies and disturbed failovers")
+	isExtended      = flag.Bool("extended", false, "add separate users to every cluster, changes of the network's MTU and delay, and further clusters")
 	outputDirectory = flag.String("output", "", "existing `directory` for the recorded histories and the nodes' logs")
 	historyPath     = flag.String("history", "", "recorded history `file` that TestSavedHistory checks")
 )
@@ -170,7 +169,7 @@ func TestPartitionsKeepPromises(t *testing.T) {
 		return
 	}
 	s := newScenario("partitions")
-	s.gatewayCount = 4
+	s.gatewayCount, s.hasUsers = 4, true
 	s.schedules = []faultSchedule{{append(listPartitionFaults(), addGatewayLoss(gatewayDrain), addGatewayLoss(controlOutage)), 3 * time.Second}}
 	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleStall, ruleClientReset, ruleGuestReset, ruleCoverage, ruleQuorum,
 		ruleOutage, ruleDrain, ruleAPI)
@@ -194,11 +193,11 @@ func TestRestoredStoresKeepPromises(t *testing.T) {
 
 // TestLatePausesKeepPromises repeats one fault, because the VM's next migration or its removal can hide the effect.
 func TestLatePausesKeepPromises(t *testing.T) {
-	requireExtendedRun(t)
 	if !runInOwnProcess(t) {
 		return
 	}
 	s := newAgentScenario("pauses")
+	s.hasUsers = true
 	latePause := addBreakpoint(getFault(hostAgentFreeze), "Pause", phaseLateRequest)
 	s.schedules = []faultSchedule{{slices.Repeat([]fault{latePause}, 5), 3 * time.Second}}
 	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleStall, ruleMigration)
@@ -206,25 +205,31 @@ func TestLatePausesKeepPromises(t *testing.T) {
 
 // TestRolledBackDeadlinesKeepPromises has no concurrent drain, which would excuse or prevent the resets.
 func TestRolledBackDeadlinesKeepPromises(t *testing.T) {
-	requireExtendedRun(t)
 	if !runInOwnProcess(t) {
 		return
 	}
 	s := newScenario("deadlines")
-	s.keepsVMs = true
+	s.keepsVMs, s.hasUsers = true, true
 	s.schedules = []faultSchedule{{[]fault{newDeadlineRollback()}, time.Second}}
 	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleStall)
+}
+
+// TestLongRoutesKeepPromises pauses bulk sessions again while the repair of the last pause is under way.
+func TestLongRoutesKeepPromises(t *testing.T) {
+	if requireExtendedRun(t); !runInOwnProcess(t) {
+		return
+	}
+	s := newScenario("long-routes")
+	s.duration = max(s.duration, 60*time.Second)
+	s.clientCount, s.bulkClientCount, s.hasMigrationBursts, s.hasUsers = 0, 32, true, false
+	s.setupCommand = strings.Fields("fault network --delay 50ms")
+	s.schedules = []faultSchedule{newSchedule(10*time.Second, controlKill)}
+	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleEOF, ruleSurvival, ruleStall)
 }
 
 func requireExtendedRun(t *testing.T) {
 	if !*isExtended {
 		t.Skip("needs -extended")
-	}
-}
-
-func requireFeatureRun(t *testing.T) {
-	if !*hasFeatures {
-		t.Skip("needs -features")
 	}
 }
 

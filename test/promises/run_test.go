@@ -47,6 +47,10 @@ type scenario struct {
 	vmCount, clientCount int
 	// behaviors has an element for each further client, whose guest does not simply echo.
 	behaviors []behavior
+	// bulkClientCount further clients have bulk sessions.
+	bulkClientCount int
+	// hasMigrationBursts makes most migrations follow the last at once, with blackouts at which a guest's timer expires.
+	hasMigrationBursts bool
 	// idleClientCount further clients hold idle sessions to one VM, so that incarnations with the same address also use the same ports.
 	idleClientCount int
 	// streamClientCount further clients only read from one VM, so that its agent hears the guest before any gateway.
@@ -236,6 +240,9 @@ func (r *run) startClients(ctx context.Context, start func(task func(*rand.Rand)
 	}
 	for index := range r.clientCount {
 		startClient(0, newEchoPlanner(index))
+	}
+	for range r.bulkClientCount {
+		startClient(0, newEchoPlanner(bulkClientIndex))
 	}
 	for range delayedClientCount {
 		startClient(ticketDelay, newEchoPlanner(0))

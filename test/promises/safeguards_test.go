@@ -151,7 +151,7 @@ func TestCheckDetectsRemovedSafeguards(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			allowParallelRun(t)
 			prefix, _, _ := strings.Cut(name, "_")
-			arguments := []string{"-test.run=^" + cmp.Or(testNames[prefix], "TestFleetKeepsPromises") + "$", "-features", "-seed", fmt.Sprint(*seed)}
+			arguments := []string{"-test.run=^" + cmp.Or(testNames[prefix], "TestFleetKeepsPromises") + "$", "-extended", "-seed", fmt.Sprint(*seed)}
 			if testNames[prefix] == "" || prefix == "published" {
 				arguments = append(arguments, "-vms=12", "-clients=64")
 			}

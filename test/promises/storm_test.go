@@ -131,7 +131,7 @@ func (r *run) runSlot(ctx context.Context, random *rand.Rand, s *slot) {
 	for ctx.Err() == nil {
 		// Most intervals exceed the stall limit, so that the next pause cannot hide a violation.
 		interval := drawDuration(random, 2500*time.Millisecond, 4*time.Second)
-		if random.IntN(5) < 2 {
+		if choice := random.IntN(5); choice < 2 || (r.hasMigrationBursts && choice < 4) {
 			interval = drawDuration(random, 0, 100*time.Millisecond)
 		}
 		sleepFor(ctx, interval)
@@ -161,7 +161,9 @@ func (r *run) recordResidence(vm *virtualMachine, end time.Time) {
 // migrateVM returns the time of a host's death if that may have destroyed the VM.
 func (r *run) migrateVM(random *rand.Rand, vm *virtualMachine, destination string) (lossTime time.Time) {
 	blackout := drawDuration(random, 0, 300*time.Millisecond)
-	if random.IntN(8) == 0 {
+	if r.hasMigrationBursts {
+		blackout = 150*time.Millisecond + blackout/2
+	} else if random.IntN(8) == 0 {
 		// TCP's own timer would next fire 6.2 s after the pause.
 		blackout += 3200 * time.Millisecond
 	}
