@@ -6,4 +6,6 @@
 
 **Cause.** `findLosses` counts only a losing side, and there is none without a winner.
 
-**Not fixed.** The rule is unchanged, so that seed can still fail.
+**Fix.** A gateway that is alone on its side counts as lost. That also obliges it: its clients must be reset within 5 s. Without a quorum no host gets a verdict, so its guests have 5 s from the partition's end. Every run now has such a partition.
+
+**Evidence.** A new history of that seed had 23 violations under the old rule, and none under the new one. On a build whose gateway never ends by itself, the new rule found 20 late clients and 8 late guests.

@@ -8,4 +8,6 @@
 
 **Fix.** Both contexts end with the incarnation. Closing the client's connection instead was rejected: it would race with the attachment that follows a success.
 
+**False alarm.** Three runs after the fix lost sessions after 34 s. Their recorder had the client library of an older commit, whose session queries had another format.
+
 **Test.** `TestEndedSuccessorReleasesItsClients` in `test/failover`, for the wait for the verdict. No test ends an incarnation within a commit.

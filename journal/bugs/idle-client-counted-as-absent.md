@@ -15,4 +15,6 @@ A wrong guess was the 4 s after which refused connections suffice without a witn
 
 **Result.** The 15 failed histories pass the new rule. Of 15 new runs on four shared cores, 10 passed. In the other five, the recorder's timers were 0.8 to 2.6 s late, because up to four other test runs had the same cores. They had stalls of live sessions, and two had late resets. Those were not traced further.
 
+**The rule missed a case.** A client can reach its planned abort while it waits for that verdict. Its session then ends as `aborted`, and the same wait counted as a stall of 2.06 s. The rule now covers it too, if P3's rule bounds that session's end.
+
 **Test.** `TestSessionWithHeartbeatDatagramsIsNotAbsentAtAReset` in `client`. Its first version sent a datagram too early to count, and passed only while the process was younger than 8 s.

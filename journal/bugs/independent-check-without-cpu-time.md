@@ -17,6 +17,18 @@ The longest stall was inside the recorder. The guest had the request 1 ms after 
 
 The stall in `Fleet` did not recur. It contains a moment at which the timers of both clusters' recorders were late, and its guest recorded no unacknowledged bytes. So it was not a wait for the guest's retransmission.
 
+## The recorders' share of the CPUs
+
+Linux's automatic groups divide CPU time among sessions first. Each node led a session, while all recorders, guests, other test packages and compilers shared one. Each recorder and guest now leads its own. We ran both forms of `RestartedAgents` side by side on five cores, with busy loops in the test's session:
+
+| Busy loops | Shared session | Own sessions |
+| --- | --- | --- |
+| 4: longest stall | 1.99 s | 1.00 s |
+| 10: longest stall | 1.78 s | 1.53 s |
+| 10: the recorder's wait for a CPU, per second of running | 12.7 s | 6.6 s |
+
+That is one run each. No single wait of a thread exceeded 0.18 s, so the shares alone do not explain a timer that was 2.5 s late. Four or more clusters on five cores still fail with stalls of 2.1 to 2.5 s.
+
 ## Dials
 
 The control nodes stay frozen until a nested restart of an agent ends, so a slow machine prolongs that fault. Two freezes lasted 3.2 and 3.6 s, and both fell into the 10 s of the first listed dial. One of the two gateways was killed at the first, and the other restarted after the second. Reports expire after 3 s, so P4 requires a refusal at the end of such a freeze.

@@ -41,4 +41,4 @@ Beside a second cluster on the same three CPUs, `TestSmoke` and `TestEveryFault`
 
 The independent check missed the removal of `Pause`'s expected epoch and of the order of drain decisions. By reading: its run had one late `Pause` among dozens of faults, and nothing made a rollback's disks hold a canceled deadline.
 
-The extended run now has a cluster for each: `TestLatePausesKeepPromises` and `TestRolledBackDeadlinesKeepPromises`. Each fails without its safeguard. The other clusters are unchanged. The extended run is still not in CI, where `test/ownership` and `test/controlplane` cover both safeguards.
+The extended run now has a cluster for each: `TestLatePausesKeepPromises` and `TestRolledBackDeadlinesKeepPromises`. Each fails without its safeguard. The other clusters are unchanged. Both have since joined CI.
