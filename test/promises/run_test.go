@@ -47,6 +47,10 @@ type scenario struct {
 	vmCount, clientCount int
 	// behaviors has an element for each further client, whose guest does not simply echo.
 	behaviors []behavior
+	// bulkClientCount further clients have bulk sessions.
+	bulkClientCount int
+	// hasMigrationBursts makes most migrations follow the last at once, with blackouts at which a guest's timer expires.
+	hasMigrationBursts bool
 	// idleClientCount further clients hold idle sessions to one VM, so that incarnations with the same address also use the same ports.
 	idleClientCount int
 	// streamClientCount further clients only read from one VM, so that its agent hears the guest before any gateway.
@@ -59,6 +63,10 @@ type scenario struct {
 	hasTransfers bool
 	// hasFailover is client.Options.Failover for the sessions.
 	hasFailover bool
+	// hasWithdrawals adds users whose access ends during their sessions. It needs a control plane without faults.
+	hasWithdrawals bool
+	// sessionLimit is the --max-sessions of limitedTenant, or 0.
+	sessionLimit int
 	// keepsVMs disables the random deletions.
 	keepsVMs bool
 	// hasGuestFaults makes one guest change its MAC address, and another lose a socket.
@@ -104,6 +112,8 @@ type run struct {
 	// hasExpiredDeadline is set from the end of a drain's wait until its undrain.
 	hasExpiredDeadline atomic.Bool
 	drainProbes        sync.WaitGroup
+	// replacements holds each gateway's last upgrade. It belongs to the one schedule that has upgrades.
+	replacements map[string]*replacement
 }
 
 func requirePrivileges(t *testing.T) {
@@ -125,6 +135,7 @@ func recordHistory(t *testing.T, s scenario) *history {
 		flags = append(flags, "--standalone-agents", "--host-flag=--api-socket="+agentSocket)
 	}
 	r := &run{scenario: s, t: t, cluster: harness.Start(t, flags...), history: &history{}, hostDeaths: hostDeaths{times: map[string]time.Time{}}}
+	r.replacements = map[string]*replacement{}
 	r.operator = r.cluster.NewClient(client.Options{})
 	r.indexNodes()
 	if s.publishesServices {
@@ -143,7 +154,7 @@ func recordHistory(t *testing.T, s scenario) *history {
 		t.FailNow()
 	}
 	r.runWorkload()
-	r.history.HasFailover = s.hasFailover
+	r.history.HasFailover, r.history.SessionLimit = s.hasFailover, s.sessionLimit
 	if s.hasTransfers {
 		r.recordTransfers()
 	}
@@ -190,6 +201,9 @@ func (r *run) createTenants() {
 		r.reportError(err)
 		r.tokens[tenant] = token.GetSecret()
 	}
+	if r.sessionLimit > 0 {
+		r.cluster.RunOvgate("tenant", "update", limitedTenant, "--max-sessions", fmt.Sprint(r.sessionLimit))
+	}
 }
 
 func (r *run) createVMs() {
@@ -227,6 +241,9 @@ func (r *run) startClients(ctx context.Context, start func(task func(*rand.Rand)
 	for index := range r.clientCount {
 		startClient(0, newEchoPlanner(index))
 	}
+	for range r.bulkClientCount {
+		startClient(0, newEchoPlanner(bulkClientIndex))
+	}
 	for range delayedClientCount {
 		startClient(ticketDelay, newEchoPlanner(0))
 	}
@@ -246,6 +263,11 @@ func (r *run) startClients(ctx context.Context, start func(task func(*rand.Rand)
 			start(func(random *rand.Rand) { r.runUser(ctx, random, index) })
 		}
 		start(func(random *rand.Rand) { r.runRevocations(ctx, random) })
+	}
+	if r.hasWithdrawals {
+		for _, user := range []string{"first", "second", "third"} {
+			start(func(random *rand.Rand) { r.runWithdrawals(ctx, random, user) })
+		}
 	}
 	if !r.usesCommands {
 		return
