@@ -338,9 +338,14 @@ func (monitor *monitor) exchangeSessionQuery(ctx context.Context, sessionQuery f
 		return monitor.sendSessionQuery(ctx, query{transportStream, endpoint}, encoded)
 	}
 	answers := make(chan *ovgatev1.SessionAnswer, 2)
-	go func() {
-		answers <- monitor.sendSessionQuery(ctx, query{transportDatagram, endpoint}, frame.PadQuery(encoded))
-	}()
+	sendQuery := func(transport queryTransport, message []byte) {
+		answer := monitor.sendSessionQuery(ctx, query{transport, endpoint}, message)
+		if answer != nil {
+			streams.recordAnswer(transport)
+		}
+		answers <- answer
+	}
+	go sendQuery(transportDatagram, frame.PadQuery(encoded))
 	pendingCount := 1
 	select {
 	case answer := <-answers:
@@ -351,7 +356,7 @@ func (monitor *monitor) exchangeSessionQuery(ctx context.Context, sessionQuery f
 	}
 	if streams.allowWitnessQuery() {
 		pendingCount++
-		go func() { answers <- monitor.sendSessionQuery(ctx, query{transportStream, endpoint}, encoded) }()
+		go sendQuery(transportStream, encoded)
 	}
 	for range pendingCount {
 		if answer := <-answers; answer != nil {

@@ -44,7 +44,7 @@ func TestOutageCausesFewTCPQueriesWhereDatagramsHavePassed(t *testing.T) {
 		const duration = time.Minute
 		_, network := startOutage(t, true)
 		time.Sleep(duration)
-		if count, limit := network.streamCount.Load(), int64(pollStreamBurst+witnessStreamBurst+2*duration/streamInterval); count > limit {
+		if count, limit := network.streamCount.Load(), int64(pollStreamBurst+witnessStreamBurst+brokerCallBurst+3*duration/streamInterval); count > limit {
 			t.Errorf("the client dialed %d TCP connections, expected at most %d", count, limit)
 		}
 		if count, least := network.datagramCount.Load(), int64((duration-silenceThreshold)/queryInterval); count < least {
@@ -90,4 +90,91 @@ func TestTCPAnswerLiftsTheLimitOnQueries(t *testing.T) {
 		fleet.gateways[0].issueVerdict(false)
 		fleet.gateways[2].adoptSession()
 	})
+}
+
+func TestKilledProcessResetsAtOnceAfterUDPIsBlocked(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 8)
+		fleet.conn.monitor.passesDatagrams.Store(true)
+		start := time.Now()
+		fleet.endFirstProcess()
+		fleet.requireGatewayLost(t, start, time.Second)
+	})
+}
+
+func TestBrokerGivesTheVerdictAfterUDPIsBlockedAndWitnessesAreLost(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 32)
+		fleet.conn.monitor.passesDatagrams.Store(true)
+		start := time.Now()
+		for _, gateway := range fleet.gateways {
+			gateway.isDown.Store(true)
+		}
+		time.Sleep(verdictSilence)
+		fleet.broker.verdict.Store(signVerdict(t, fleet.control, fleet.gateways[0].incarnation))
+		fleet.requireGatewayLost(t, start, 5*time.Second)
+	})
+}
+
+func (fleet *fakeFleet) requireGatewayLost(t *testing.T, start time.Time, limit time.Duration) {
+	t.Helper()
+	select {
+	case <-fleet.conn.Done():
+	case <-time.After(time.Minute):
+	}
+	if elapsed := time.Since(start); elapsed > limit {
+		t.Errorf("the session was open for %s, expected at most %s", elapsed, limit)
+	}
+	expectCode(t, fleet.conn.Err(), CodeGatewayLost)
+}
+
+func TestSessionContinuesAtOnceAfterSubscriptionsHaveFailed(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet, network := startOutage(t, true)
+		network.isDown.Store(false)
+		fleet.conn.mutex.Lock()
+		fleet.conn.gatewayTimeoutMillis = uint32(time.Hour.Milliseconds())
+		fleet.conn.mutex.Unlock()
+		for range 2 * minSubscriptionBackoff / frame.HeartbeatInterval {
+			fleet.leg.send(encodeFrame(frame.TypeHeartbeat, nil))
+			time.Sleep(frame.HeartbeatInterval)
+		}
+		network.isDown.Store(true)
+		time.Sleep(time.Minute)
+		network.isDown.Store(false)
+		start := time.Now()
+		fleet.gateways[0].adoptSession()
+		if elapsed := time.Since(start); elapsed > 2*queryInterval {
+			t.Errorf("the session continued after %s, expected at most %s", elapsed, 2*queryInterval)
+		}
+	})
+}
+
+func TestTCPAnswerLiftsTheLimitOnceDatagramsHaveStopped(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		budget := newStreamBudget(false)
+		budget.recordAnswer(transportDatagram)
+		for range witnessStreamBurst {
+			budget.allowWitnessQuery()
+		}
+		if budget.recordAnswer(transportStream); budget.allowWitnessQuery() {
+			t.Error("a TCP answer right after a datagram's has lifted the limit")
+		}
+		time.Sleep(attemptTimeout)
+		if budget.recordAnswer(transportStream); !budget.allowWitnessQuery() {
+			t.Errorf("a TCP answer %s after the last datagram's has kept the limit", attemptTimeout)
+		}
+	})
+}
+
+// The change cancels a running attempt, which may end only after the poll was planned.
+func TestRouteChangeStartsAPollDuringAnAttempt(t *testing.T) {
+	const now = time.Minute
+	c := &connection{session: &Conn{reattachment: reattachment{cancel: func() {}}}}
+	watch := &watch{sessions: map[*connection]*silence{c: {cause: causeRouteChange, addedAt: now, canReattach: true}}}
+	for delay, expected := range map[time.Duration]bool{0: true, queryInterval: false} {
+		if isDue, _, _ := (&monitor{}).planPoll(watch, now+delay); isDue != expected {
+			t.Errorf("%s after the change, isDue is %t, expected %t", delay, isDue, expected)
+		}
+	}
 }

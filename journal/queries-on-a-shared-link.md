@@ -29,3 +29,20 @@ The first guess was that backoff by age would suffice. It did not, because each 
 TCP queries exist for networks that block UDP. Once a subscription or a query has had a datagram's answer, each watch gets two TCP polls and four TCP queries to witnesses, and then one of each in 8 s. The polls over UDP stay 250 ms apart, so a session still continues within 0.5 s of the network's return. The budget is lifted at a change of the route, and when only TCP is answered. The queries of a whole search and the poll that shows a killed process are exempt.
 
 The price: if a network begins to block UDP during an outage, and the machine's route stays the same, the session continues up to 8 s late. A client whose sessions were never idle has no subscription, and so has no budget until its first answer.
+
+## Review
+
+Each case starts with a client whose datagrams had passed and are now dropped. The times are of the client's tests, on a simulated clock.
+
+| Case | Before | Cause | Change |
+| --- | --- | --- | --- |
+| The gateway and all other gateways are lost, and a broker has the verdict | No reset in 63 s | Each round's witnesses took every token before the broker's call. | The brokers have their own token. |
+| The gateway's process is killed | Reset after 4.05 s | The search spent the four tokens, and its answers did not lift the limit. | They do. |
+| UDP has been blocked for 16 s, and an outage follows | Continued after 5 s | Only a new route cleared the assumption that datagrams pass. | A subscription's unanswered retry clears it too. The first query does not, since it follows each congestion at once. |
+| UDP stops during a watch | The limit stayed for good | One datagram's answer outweighed all later ones over TCP. | It counts for 4 s. |
+
+A new route also cancels the running attempt, and the poll that should follow at once was skipped while that attempt was still ending.
+
+An exemption for the first 2.5 s of each watch would have kept every earlier bound. It was rejected by arithmetic: about 35 connections of six packets for each of 12,500 clients take 85 s of the link's spare capacity. So one case remains: UDP was blocked less than about 12 s before a crash, or the client has not been idle since, no broker answers, and the first four witnesses are lost too. Each further witness then takes 8 s.
+
+The broker's token adds a call only after 0.75 s without any answer. Its cost on a saturated link has not been measured.
