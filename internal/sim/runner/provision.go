@@ -24,9 +24,8 @@ const (
 	maxVMsPerRequest = 500
 	// settleTime lets every broker receive a report from every gateway after the last overlay.
 	settleTime = time.Second
-	// markerTenant is the last write of the fleet's registration in a run on several machines.
-	markerTenant             = "fleet-registered"
-	registrationPollInterval = 500 * time.Millisecond
+	// listingTimeout allows for every machine asking at the same time.
+	listingTimeout = time.Minute
 )
 
 // provisionFleet registers the fleet and starts this machine's VMs. It returns each tenant's token.
@@ -90,25 +89,16 @@ func (r *run) registerFleet(ctx context.Context, secrets []string, specs []hyper
 	}
 	// ctx is that of the startup, which is cancelled at the end of the run at the latest.
 	context.AfterFunc(ctx, stop)
-	_, err = callAdmin(ctx, adminTimeout, r.cluster.Admin().CreateTenant, &ovgatev1.CreateTenantRequest{Name: markerTenant})
-	return err
+	return nil
 }
 
 // fetchFleet waits until the first machine has finished registerFleet, and fills in the same results.
 func (r *run) fetchFleet(ctx context.Context, secrets []string, specs []hypervisor.Spec) error {
 	r.printf("waiting for the fleet's registration")
-	admin := r.cluster.Admin()
-	for isRegistered := false; !isRegistered; {
-		if err := wait.SleepOrFail(ctx, registrationPollInterval); err != nil {
-			return err
-		}
-		response, err := callAdmin(ctx, adminTimeout, admin.ListTenants, &ovgatev1.ListTenantsRequest{})
-		if err != nil {
-			return err
-		}
-		isRegistered = slices.ContainsFunc(response.Tenants, func(tenant *ovgatev1.Tenant) bool { return tenant.Name == markerTenant })
+	if err := r.fetchTokens(ctx, secrets); err != nil {
+		return err
 	}
-	response, err := callAdmin(ctx, adminTimeout, admin.ListOverlays, &ovgatev1.ListOverlaysRequest{})
+	response, err := callAdmin(ctx, listingTimeout, r.cluster.Admin().ListOverlays, &ovgatev1.ListOverlaysRequest{})
 	if err != nil {
 		return err
 	}
@@ -120,10 +110,7 @@ func (r *run) fetchFleet(ctx context.Context, secrets []string, specs []hypervis
 		overlay := r.plan.Overlays[vm.Overlay]
 		specs[index] = newSpec(overlay, vm, vnis[overlay.Tenant])
 	}
-	if !r.hasClients() {
-		return nil
-	}
-	return r.fetchTokens(ctx, secrets)
+	return nil
 }
 
 func (r *run) startVMs(ctx context.Context, specs []hypervisor.Spec) error {

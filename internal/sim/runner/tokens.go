@@ -7,10 +7,15 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
-// tokenTransferTimeout bounds the transfer of the tenants' tokens to one client machine.
-const tokenTransferTimeout = 30 * time.Second
+const (
+	// tokenTransferTimeout bounds the transfer of the tenants' tokens to one machine.
+	tokenTransferTimeout     = 30 * time.Second
+	registrationPollInterval = 500 * time.Millisecond
+)
 
 // serveTokens writes secrets to each connection, and reads nothing, until the returned function is
 // called. A token for each client machine and tenant would triple the size of the store.
@@ -33,9 +38,16 @@ func (r *run) serveTokens(secrets []string) (stop func(), err error) {
 	return func() { listener.Close(); tasks.Wait() }, nil
 }
 
-// fetchTokens fills secrets from the first machine's serveTokens.
+// fetchTokens fills secrets from the first machine's serveTokens. That starts after the fleet's
+// registration, which polls of the control plane would slow down.
 func (r *run) fetchTokens(ctx context.Context, secrets []string) error {
-	connection, err := (&net.Dialer{}).DialContext(ctx, "tcp4", r.share.getFirstEndpoint().String())
+	dial := func() (net.Conn, error) {
+		return (&net.Dialer{}).DialContext(ctx, "tcp4", r.share.getFirstEndpoint().String())
+	}
+	connection, err := dial()
+	for err != nil && wait.Sleep(ctx, registrationPollInterval) {
+		connection, err = dial()
+	}
 	if err != nil {
 		return fmt.Errorf("fetch the tenants' tokens: %w", err)
 	}
