@@ -101,10 +101,10 @@ func TestLostFirstReplyOfACookieWithoutTimestampsIsRepeated(t *testing.T) {
 	}
 }
 
+// This test is not parallel, because the guest's accept loop would wait behind the other tests' transfers in this process.
 func TestHandshakesPassAFullAcceptQueueAndAFirewallOnAFaultyNetwork(t *testing.T) {
 	testenv.RequireRoot(t)
 	nft := testenv.RequireProgram(t, "nft")
-	t.Parallel()
 	// Without the agent's ordering, about 6% of the sessions first open an empty connection, and with it 0.15%.
 	const burstCount, burstSize, backlog, maxEmptyCount = 6, 90, 3, 10
 	for name, setting := range map[string]string{"cookies on overflow": "tcp_syncookies=1", "cookies always": "tcp_syncookies=2", "no timestamps": "tcp_timestamps=0"} {

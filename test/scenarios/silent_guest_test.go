@@ -101,9 +101,9 @@ func checkGreeting(t *testing.T, dialer *client.Client, vm, request string) erro
 	return deadlineErr
 }
 
+// This test is not parallel, because the guest's accept loop would wait behind the other tests' transfers in this process.
 func TestSessionsOpenedInAPauseGetPastASmallBacklog(t *testing.T) {
 	testenv.RequireRoot(t)
-	t.Parallel()
 	const sessionCount, backlog = 50, 5
 	for name, test := range map[string]struct{ request, synCookies string }{
 		"server speaks first": {"", "1"}, "client speaks first": {"abcdefgh", "1"}, "without SYN cookies": {"", "0"},
