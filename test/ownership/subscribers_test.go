@@ -3,12 +3,14 @@ package ownership
 import (
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/ovgate/ovgate/test/duplex"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // The hosts take a gateway's feed as current for 3 s after the loss of the control plane.
@@ -75,8 +77,11 @@ func TestAgentRestartedWithoutControlPlaneReachesEveryGateway(t *testing.T) {
 	}
 }
 
+// The public ports close 3 s after the loss of the control plane. So this test is not parallel: beside
+// the start of every other fleet, its last four commands can take that long.
 func TestPublishedPortOpensAtGatewaysThatMissedAMove(t *testing.T) {
-	f := startFleet(t, "--publish", fmt.Sprint("--gateways=", wideGatewayCount))
+	testenv.RequireRoot(t)
+	f := newFleet(t, harness.Start(t, slices.Concat(fleetFlags, []string{"--publish", fmt.Sprint("--gateways=", wideGatewayCount)})...))
 	f.StartLinuxEchoServer("web")
 	f.RunOvgate("service", "create", "echo", "--overlay=default", fmt.Sprint("--port=", harness.EchoPort), "--backend", "web")
 	f.RunOvgate("service", "publish", "echo", "--public-port", publicPort)
