@@ -121,6 +121,13 @@ func TestMigrationIsListedAndIsNoProblem(t *testing.T) {
 	if only := migrations[0]; only.From != "host-0" || only.To != "host-1" || only.Pause < pause.Milliseconds()/2 || only.Stall == 0 || only.SessionCount != 2 {
 		t.Errorf("the migration is %+v, expected 2 sessions, a pause of %v from host-0 to host-1, and a stall", only, pause)
 	}
+	// The directory learns of the resume after the gateway, and must not change between the two descriptions.
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		if description := cluster.RunOvgate("vm", "describe", "web"); !strings.Contains(description, "running") || !strings.Contains(description, "epoch    2") {
+			return fmt.Errorf("the description is %q, expected a running VM at epoch 2", description)
+		}
+		return nil
+	})
 	if exact, upper := cluster.RunOvgate("vm", "describe", "web"), cluster.RunOvgate("vm", "describe", "WEB"); upper != exact {
 		t.Errorf("the description of WEB is %q, expected that of web: %q", upper, exact)
 	}
