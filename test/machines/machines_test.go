@@ -9,9 +9,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -32,6 +34,11 @@ func TestWorkloadRunsOnSeveralMachines(t *testing.T) {
 	runSimulator := func(arguments ...string) (string, error) {
 		command := exec.CommandContext(t.Context(), binary, arguments...)
 		command.Dir = directory
+		// The scheduler can give each session one share of the cores. Without their own, all machines together
+		// would get that of one node of another test. The parent-death signal is tied to this thread.
+		command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGTERM}
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
 		output, err := command.CombinedOutput()
 		return string(output), err
 	}
