@@ -1,6 +1,6 @@
 # Unit tests that failed by chance
 
-This continues [racing-tests.md](racing-tests.md) for the packages outside `test/`. None of the failures was a defect of the product.
+This continues [racing-tests.md](racing-tests.md) for the packages outside `test/`. One failure was a defect of the simulator, and none of the product.
 
 ## A crossing that did not happen
 
@@ -46,7 +46,13 @@ Three tests of the agent's copies in `host/datapath` moved too. They first faile
 
 ## A deletion before the count
 
-`runner.TestRunDrivesMigrationsAndFaults` failed in 1 of 12 runs with 47 of 50 sessions open, 2 s after the ramp-up. Its workload deleted a VM at 1 s, which has 3 sessions in about half of the runs. They had to reconnect to the replacement within a second, with a backoff. A sleep of 0.7 s in the replacement failed none of 4 runs, and one of 0.9 s failed 2 of 5 with the same message. The second deletion was within 10 ms of the count. Both now follow it, and 5 of 5 runs passed with that sleep. `test/machines` uses the same workload.
+`runner.TestRunDrivesMigrationsAndFaults` failed in 1 of 12 runs with 47 of 50 sessions open, 2 s after the ramp-up. Its workload deleted a VM at 1 s, which has 3 sessions in about half of the runs. They had to reconnect to the replacement within a second, with a backoff. A sleep of 0.7 s in the replacement failed none of 4 runs, and one of 0.9 s failed 2 of 5 with the same message. The second deletion was within 10 ms of the count. Both now follow it, and 5 of 5 runs passed with that sleep. The first failure left no records, so only the message ties it to this cause.
+
+The test still needs about a core. With five clusters on four cores, as few as 14 sessions were open, and their dials had waited for a CPU for seconds. One run beside `test/machines` and eight other packages had 44, and left no records either.
+
+## A deletion before the arrival
+
+`test/machines` uses the same workload, and failed once on those overloaded cores with "VM is not on this host". I suspected my new times, but the old ones had the same race. The schedule deletes the VM whose migration has ended last, and with several machines it is computed in advance. The old deletion came 102 ms after its VM's planned arrival. A migration was repeated if its VM was late, but a deletion was not. It now waits for its VM. With every pause 400 ms late, one run failed before this change, and one passed after it.
 
 ## What found nothing
 

@@ -84,6 +84,7 @@ func (p *replayer) startStep(ctx context.Context, step schedule.Step) {
 			if !p.isLocalHost(action.Source) {
 				return p.followReplacement(ctx, action)
 			}
+			p.waitForLateVM(ctx, action)
 			_, err := p.replaceVM(ctx, action)
 			return err
 		})
@@ -171,6 +172,22 @@ func (p *replayer) startHostStop(ctx context.Context, action schedule.StopHost, 
 		p.history.setHostStopped(action.Host, true)
 		return p.rebootHost(ctx, action, stop.time)
 	})
+}
+
+// waitForLateVM returns when the VM to replace runs on its host. The schedule prefers the VM
+// whose migration has ended last, so a short delay of that migration would fail the deletion.
+func (r *run) waitForLateVM(ctx context.Context, action schedule.ReplaceVM) {
+	ctx, cancel := context.WithTimeout(ctx, migrationRetryTimeout)
+	defer cancel()
+	id := r.history.getVM(action.VM).ID
+	isRunning := func(status hypervisor.VMStatus) bool { return status.Spec.ID == id && !status.Paused }
+	for {
+		// The deletion reports an error or the timeout.
+		statuses, err := r.getHypervisor(action.Source).List(ctx)
+		if err != nil || slices.ContainsFunc(statuses, isRunning) || !wait.Sleep(ctx, replacementPollInterval) {
+			return
+		}
+	}
 }
 
 // followReplacement tells this machine's clients of a replacement that another machine carries out.

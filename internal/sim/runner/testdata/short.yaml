@@ -37,8 +37,8 @@ location_updates: {delay_ms: 200, drop_fraction: 0.01}
 faults:
 - {at_s: 2, type: gateway_freeze, gateway: 0, duration_s: 0.3}
 # The open sessions are counted at 2 s. A VM can have over 5% of them, so the deletions follow that.
-- {at_s: 2.2, type: vm_delete_reuse, vm_count: 1, new_owner: same_overlay, placement: random, reuse_delay_ms: 50}
-- {at_s: 2.8, type: vm_delete_reuse, vm_count: 1, new_owner: other_tenant, placement: same_host, reuse_delay_ms: 50}
+- {at_s: 2.3, type: vm_delete_reuse, vm_count: 1, new_owner: same_overlay, placement: random, reuse_delay_ms: 50}
+- {at_s: 2.6, type: vm_delete_reuse, vm_count: 1, new_owner: other_tenant, placement: same_host, reuse_delay_ms: 50}
 - {at_s: 3, type: network_change, duration_s: 1, duplicate_fraction: 0.1, jitter_ms: 2}
 - {at_s: 3, type: connection_burst, kind: shell, session_count: 10, duration_s: 0.5, lifetime_s: 1}
 - {at_s: 4, type: old_host_loss, restart_after_s: 1}
