@@ -202,6 +202,11 @@ func (c *checker) checkFailedDial(s sessionRecord) {
 			len(c.findHostFaults(s.VM, s.Dial, hostOutages...)) > 0 || c.mayLackCoverage(s) || c.mayHideSessionLimit(s)
 	case client.CodePermissionDenied:
 		isExplained = len(c.findSuspensions(s, s.Dial)) > 0
+	case client.CodeConnectionReset:
+		// A suspension also resets an admitted session that still waits for its guest.
+		isExplained = slices.ContainsFunc(c.findSuspensions(s, s.Dial), func(suspension faultRecord) bool {
+			return s.Dial.Start.Before(suspension.Inner.Start.Add(deliveryAllowance))
+		})
 	case client.CodeResourceExhausted:
 		isExplained = c.SessionLimit > 0 && s.isOfLimitedTenant()
 	}
