@@ -288,7 +288,11 @@ func (c *checker) checkEnds(s sessionRecord) {
 // mayBeUntracked reports whether an agent may have lost its record of the session's connection:
 // with its disk, or because it was killed before it could write the record.
 func (c *checker) mayBeUntracked(s sessionRecord) bool {
-	restarts := c.findHostFaults(s.VM, span{s.Dial.Start, c.getGuestDeadline(s, c.findQuorumSilence(s.Gateway, s.EndTime))}, hostAgentRestart)
+	resetTime := c.getGuestDeadline(s, c.findQuorumSilence(s.Gateway, s.EndTime))
+	if c.HasFailover {
+		resetTime = resetTime.Add(failoverResetLimit - resetLimit)
+	}
+	restarts := c.findHostFaults(s.VM, span{s.Dial.Start, resetTime}, hostAgentRestart)
 	return slices.ContainsFunc(restarts, func(restart faultRecord) bool {
 		return restart.Disk != diskCurrent || s.Dial.overlaps(span{restart.Outer.Start, restart.Inner.Start})
 	})
@@ -395,6 +399,9 @@ func (c *checker) checkAddresses() {
 	}
 	periods := map[lease]span{}
 	for _, s := range c.Sessions {
+		if c.hasMovedInDial(s) {
+			continue
+		}
 		key := lease{s.IngressAddress, s.Incarnation}
 		period, found := periods[key]
 		if !found || s.Dial.End.Before(period.Start) {

@@ -205,6 +205,13 @@ func (c *checker) findTransferTime(s sessionRecord, start time.Time) (moveTime t
 	return time.Time{}, false
 }
 
+// hasMovedInDial reports whether the record of s names a successor, whose incarnation has not leased the address of s.
+func (c *checker) hasMovedInDial(s sessionRecord) bool {
+	return slices.ContainsFunc(c.transfers[s.GatewaySessionID], func(transfer transferRecord) bool {
+		return transfer.Successor == s.Gateway && transfer.Time.Before(s.Dial.End.Add(deliveryAllowance))
+	})
+}
+
 // listPossibleHolders returns the gateways whose loss at the start of fault may end s.
 func (c *checker) listPossibleHolders(s sessionRecord, fault faultRecord) []string {
 	return c.listHolders(s, span{fault.Outer.Start, fault.Inner.Start}.shift(-transferUncertainty, transferUncertainty))
