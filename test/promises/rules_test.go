@@ -202,6 +202,11 @@ func (c *checker) checkFailedDial(s sessionRecord) {
 			len(c.findHostFaults(s.VM, s.Dial, hostOutages...)) > 0 || c.mayLackCoverage(s) || c.mayHideSessionLimit(s)
 	case client.CodePermissionDenied:
 		isExplained = len(c.findSuspensions(s, s.Dial)) > 0
+	case client.CodeConnectionReset:
+		// A suspension also resets an admitted session that still waits for its guest.
+		isExplained = slices.ContainsFunc(c.findSuspensions(s, s.Dial), func(suspension faultRecord) bool {
+			return s.Dial.Start.Before(suspension.Inner.Start.Add(deliveryAllowance))
+		})
 	case client.CodeResourceExhausted:
 		isExplained = c.SessionLimit > 0 && s.isOfLimitedTenant()
 	}
@@ -283,7 +288,11 @@ func (c *checker) checkEnds(s sessionRecord) {
 // mayBeUntracked reports whether an agent may have lost its record of the session's connection:
 // with its disk, or because it was killed before it could write the record.
 func (c *checker) mayBeUntracked(s sessionRecord) bool {
-	restarts := c.findHostFaults(s.VM, span{s.Dial.Start, c.getGuestDeadline(s, c.findQuorumSilence(s.Gateway, s.EndTime))}, hostAgentRestart)
+	resetTime := c.getGuestDeadline(s, c.findQuorumSilence(s.Gateway, s.EndTime))
+	if c.HasFailover {
+		resetTime = resetTime.Add(failoverResetLimit - resetLimit)
+	}
+	restarts := c.findHostFaults(s.VM, span{s.Dial.Start, resetTime}, hostAgentRestart)
 	return slices.ContainsFunc(restarts, func(restart faultRecord) bool {
 		return restart.Disk != diskCurrent || s.Dial.overlaps(span{restart.Outer.Start, restart.Inner.Start})
 	})
@@ -390,6 +399,9 @@ func (c *checker) checkAddresses() {
 	}
 	periods := map[lease]span{}
 	for _, s := range c.Sessions {
+		if c.hasMovedInDial(s) {
+			continue
+		}
 		key := lease{s.IngressAddress, s.Incarnation}
 		period, found := periods[key]
 		if !found || s.Dial.End.Before(period.Start) {
