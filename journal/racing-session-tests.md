@@ -19,7 +19,7 @@ The first run left no records, so its leak is attributed by its signature alone.
 
 | Source | Evidence | Change |
 | --- | --- | --- |
-| Each session of `duplex` polled its guest's socket every 5 ms | The two tests with 2,000 sessions took 137 and 155 s, and the package 920 s of CPU time. Three resets took 5.1 to 5.9 s in that run, one in `TestGatewayLossResetsBothEnds`. | One epoll instance. The package takes about 710 s, and one of those tests 22 s alone. |
+| Each session of `duplex` polled its guest's socket every 5 ms | The two tests with 2,000 sessions took 137 and 155 s, and the package 920 s of CPU time. Three resets took 5.1 to 5.9 s in that run, one in `TestGatewayLossResetsBothEnds`. | One epoll instance. The package takes about 620 s, and one of those tests 22 s alone. |
 | `TestClockSkew` compiles nearly every package again, on all cores | One reset took 5.14 s while another build ran. CI runs this package beside `failures`. | The build has the lowest priority. |
 
 `copyDirectory` in `failures` also copied a running agent's temporary files, which can vanish. It now skips them.
