@@ -1,6 +1,6 @@
 # Unit tests that failed by chance
 
-This continues [racing-tests.md](racing-tests.md) for the packages outside `test/`. One failure was a defect of the simulator, and none of the product.
+This continues [racing-tests.md](racing-tests.md) for the packages outside `test/`. One cause was a defect of the simulator, and one weakness of the product is open.
 
 ## A crossing that did not happen
 
@@ -36,6 +36,16 @@ The tests detect at least what they did. Each number is the count of failed test
 | The detection of loss | 20 | 20 |
 | The whole repair | 33 | 42 |
 
+## Open: a gateway that stalls during a repair
+
+With the whole process stopped for 30 to 300 ms at a time, about a third of the time and on busy cores, `TestLinuxGuestIsNotPacedByAPause` failed in 4 of 25 runs of the package. The random sleeps had not shown this. I read three of the four logs. In each, the staging had worked, and the gateway was silent for 300 to 380 ms in the middle of its repair. The tests are unchanged.
+
+| Case | Stall | Packets |
+| --- | --- | --- |
+| Short second pause without timestamps | **50.8 s** | The SACK caused its retransmission of one byte, and the second pause began. The guest repeated that byte three times in 0.8 s, and got the small window. It sent its 32 bytes twice, and then two segments every 2.8 s, although each had its ACK at once. I did not find why its rate stayed low. |
+| Lost flight with a copy | 2.66 s, and 2.17 s in the unread log | The second segment of 32 bytes waited 150 ms for its ACK, which is a low rate sample. The guest then paced for 0.8 s or more. |
+| Second pause after a lost segment | 2.21 s | Each step of the SACK repair came 90 to 330 ms late, and the guest then paced for 1.5 s. |
+
 ## The client's tests on a simulated clock
 
 `TestCrashAfterANewTransferStartsASearch` failed in both of its first two disturbed runs, probably because the search after a crash has 500 ms. Many other tests of the client assumed that a TLS handshake ends within the hedge delay of 300 ms. They now run in `testing/synctest` bubbles, over connections in memory. The package takes 3 s instead of 49, and covers the same 81.1% of statements.
@@ -54,7 +64,9 @@ The test still needs about a core. With five clusters on four cores, as few as 1
 
 `test/machines` uses the same workload, and failed once on those overloaded cores with "VM is not on this host". I suspected my new times, but the old ones had the same race. The schedule deletes the VM whose migration has ended last, and with several machines it is computed in advance. The old deletion came 102 ms after its VM's planned arrival. A migration was repeated if its VM was late, but a deletion was not. It now waits for its VM. With every pause 400 ms late, one run failed before this change, and one passed after it.
 
-## What found nothing
+## The disturbances
+
+Beyond the cases above, they failed `traffic.TestCorrectPathPasses` once, with stops of up to 0.9 s. Its four pauses take 0.4 s of a phase of 2 s, and it is unchanged.
 
 | Disturbance | What it shows |
 | --- | --- |
