@@ -4,7 +4,7 @@
 
 **Reproduction.** 40 bulk echo sessions to 8 Linux guests, a one-way delay of 50 ms throughout, and bursts of migrations with pauses of 150 to 320 ms. In three runs of about a minute, 1, 1 and 3 sessions hung until their clients gave up, 45 s after their planned end.
 
-**Cause.** A trace of each repair's segments showed the same cycle in all of them:
+**Cause.** The last two runs traced each repair's segments, and their four hung sessions had the same cycle:
 
 1. A repair had shrunk the guest's window, and the next pause began before its release had arrived.
 2. Linux sends a bare ACK at that window's edge, below RCV.NXT. The connection discards it, so the data that it acknowledges stays outstanding.
@@ -12,7 +12,7 @@
 
 Only new data toward the guest could end that, and the send window was full. An earlier fix had accepted answers at that edge, but its test had no outstanding data.
 
-**Wrong guess.** The first hung guest had a firewall, and we worked out how connection tracking could drop every ACK. Guests without one hung too.
+**Wrong guess.** The first hung guest had a firewall, and we worked out how connection tracking could drop every ACK. Guests without one hung too. That first hang had no trace, though, and may be the one that remains.
 
 | Option | Decision |
 | --- | --- |
@@ -21,6 +21,9 @@ Only new data toward the guest could end that, and the send window was full. An 
 
 **Result.** Three runs with 1,028 migrations had no stall above 1.41 s.
 
-**Open.** In one of the runs before the fix, a guest with the window of 32 bytes waited 3.2 s for its persist timer. It had a timeout of 1.3 s and two backoffs, and each of a series of resumes had restarted that timer. The fix does not address that.
+**Open.** That load became `TestLongRoutesKeepPromises`, which still fails for two other reasons:
+
+- A guest with the window of 32 bytes waits for its persist timer, with a timeout of 1 to 2.4 s and up to three backoffs. The ACK of each further resume restarts that timer. Such stalls lasted from 2.3 to 7 s.
+- One session to a guest with a firewall hung for good. Its guest had 75 unacknowledged segments and got no ACK that advanced them. A run of 100 s with traces and a firewall in every guest did not repeat it, so its cause is unknown.
 
 **Test.** `TestAnswerAtTheWindowsEdgeMayAcknowledgeOutstandingData`.
