@@ -1,8 +1,191 @@
 # Runs of the benchmark and of the storm
 
+## 3b2b42c7
+
+The runs behind `docs/performance.md`. Each series had a fresh machine with 32 cores, began with the older version, and had no warm-up. No run was discarded or repeated.
+
+### The storm
+
+`docs/performance.md` lists all twelve runs. These are their further figures, in the same order.
+
+| | 19bcf43 | 3b2b42c7 | 6d757a7 | 3b2b42c7 |
+| --- | --- | --- | --- | --- |
+| Virtual CPUs' wait for physical ones, s | 1,357; 90; 2 | 1,088; 3; 2 | 2,649; 501; 308 | 992; 418; 156 |
+| Client generator lag p99, ms | 3,608; 0.95; 0.79 | 9.3; 0.76; 0.79 | 2,649; 26; 29 | 22; 7.1; 4.6 |
+| Latency p99 before the migrations, ms | 2.4; 2.5; 1.2 | 160; 1.2; 1.1 | 4,535; 116; 26 | 333; 1.3; 2.1 |
+| The same at 200 migrations a minute | 1,918; 1.5; 1.2 | 33; 1.3; 1.3 | 4,521; 100; 71 | 16; 8.8; 26 |
+| Typical stall at 2,000 a minute, ms | 21,952; 1.2; 1.2 | 2.5; 1.1; 1.1 | 43; 43; 44 | 4.7; 6.9; 1.2 |
+| Hot VMs' stall p50 at that rate, ms | 8,654; 18; 25 | 0.5; 4.0; 36 | 38; 168; 94 | 35; 1.3; 4.8 |
+| Clients' CPU time, s | 1,274; 889; 856 | 987; 874; 896 | 1,267; 979; 995 | 1,044; 957; 941 |
+| Control nodes' CPU time, s | 295; 191; 183 | 221; 188; 191 | 538; 193; 190 | 256; 211; 201 |
+| Guests' retransmission timeouts | 380,829; 4,566; 4,566 | 4,501; 4,538; 4,538 | 110,529; 35,577; 4,969 | 4,318; 4,531; 4,533 |
+
+- The first run of 19bcf43 did not recover from its overload: the kernel dropped 2.1 million UDP packets, and it ended with 3,234 silent hangs, 1,239 unreachable overlays, 435 leaked sessions, 3 assignments without coverage and 62.9 million `wrong_bytes`, a count that includes frames that never arrived. 3b2b42c7 had no such count at a similar wait. One pair does not show that it is more robust, since the waits fall in different phases.
+- The first run of 6d757a7 had 22,621 lost sessions, 217,414 silent hangs and 218 million `wrong_bytes`. The other two leaked 1 and 2 sessions.
+- In the first run of 3b2b42c7 beside it, only 53,618 sessions were open 2 s after the ramp-up.
+- The goals at 2,000 migrations a minute, a p99 of 4 ms and a maximum of 30 ms, are missed in the undisturbed runs too. Their maxima are the hot VMs'.
+
+### The benchmark
+
+The benchmark program of 3b2b42c7 measured both versions' binaries, so both had the new `client` package in the load generator. All commands had `--runs 1 --openssl-lib` with OpenSSL 3.6.5. A run took 300 s: the stall rows with `--duration 3s`; then `idle_cpu` on 16 CPUs beside the distant rows, with `--duration 3s`, on the other 16; then the rest with `--duration 2s`.
+
+The virtual CPUs waited 14, 430 and 142 s in the runs of 19bcf43, and 177, 45 and 5 s in those of 3b2b42c7. A direct `scp` had 1.86, 2.08 and 2.38 Gbit/s in the first, and 1.26, 2.13 and 2.01 in the second. The benchmark noted 12 to 13% of foreign load before `connect` in the first run of 19bcf43, and before `published_bulk_upload` in its third. No row failed. The units are those of `docs/performance.md`.
+
+| Row | 19bcf43 | HAProxy beside it | 3b2b42c7 | HAProxy beside it |
+| --- | --- | --- | --- | --- |
+| `stall_p99` | 16.7; 36.1; 59.7 | 208; 206; 211 | 9.76; 12.1; 11.4 | 208; 206; 207 |
+| `stall_p99_50ms` | 6.85; 18.1; 41.3 | 208; 209; 212 | 5.13; 6.46; 11.4 | 208; 207; 207 |
+| `stall_p99_300ms` | 12; 25.6; 44 | 207; 208; 212 | 8.87; 8.16; 8.88 | 207; 207; 206 |
+| `stall_p99_1000ms` | 16.7; 36.1; 59.7 | 208; 206; 211 | 9.76; 12.1; 9.93 | 208; 206; 207 |
+| `stall_p99_3500ms` | 24.1; 47.7; 50.3 | 1,022; 989; 996 | 11; 13.7; 15.4 | 986; 964; 963 |
+| `stall_p99_8000ms` | 24.8; 41.3; 27.2 | 1,025; 1,002; 1,016 | 15.5; 14.5; 15.9 | 1,001; 1,011; 1,024 |
+| `stall_p99_50ms_late` | 6.98; 27.4; 39.7 | 1,211; 1,701; 1,701 | 6.21; 7.17; 5.65 | 1,210; 1,206; 1,207 |
+| `stall_p99_300ms_late` | 11.7; 22.3; 50.9 | 1,212; 1,219; 1,219 | 16.6; 10.1; 9.33 | 1,209; 1,203; 1,207 |
+| `stall_p99_1000ms_late` | 16.3; 33.9; 49.5 | 1,826; 1,834; 1,813 | 9.9; 11.1; 20.1 | 1,819; 1,814; 1,812 |
+| `stall_p99_3500ms_late` | 26.4; 58.6; 57.4 | 1,900; 1,974; 1,995 | 14.4; 9.06; 10.5 | 1,969; 1,934; 1,983 |
+| `stall_p99_8000ms_late` | 38.6; 34.8; 29.4 | 2,018; 2,024; 1,999 | 15.6; 14.7; 19.7 | 2,021; 2,017; 1,997 |
+| `published_stall_p99` | 19.1; 41.3; 30.9 | 205; 211; 207 | 12.4; 13.4; 11.6 | 208; 208; 207 |
+| `published_stall_p99_50ms` | 7.79; 22.4; 7.61 | 207; 210; 206 | 6.74; 9.74; 9.52 | 206; 206; 206 |
+| `published_stall_p99_300ms` | 12.1; 38.8; 30.9 | 205; 209; 207 | 8.22; 8.28; 8.7 | 207; 205; 207 |
+| `published_stall_p99_1000ms` | 19.1; 41.3; 18.8 | 205; 211; 208 | 12.4; 13.4; 11.6 | 208; 208; 207 |
+| `published_stall_p99_3500ms` | 24.1; 44.2; 30.6 | 943; 970; 988 | 11.3; 11.6; 12.4 | 977; 996; 946 |
+| `published_stall_p99_8000ms` | 29.2; 66.5; 37.1 | 1,008; 1,006; 1,026 | 17.2; 17.1; 14.7 | 1,015; 1,003; 1,027 |
+| `published_stall_p99_50ms_late` | 6.15; 19.4; 10.3 | 1,207; 1,684; 1,209 | 8.09; 6.78; 9.73 | 1,210; 1,208; 1,207 |
+| `published_stall_p99_300ms_late` | 9.86; 55.4; 10.7 | 1,207; 1,205; 1,207 | 8.97; 9.38; 12 | 1,208; 1,206; 1,206 |
+| `published_stall_p99_1000ms_late` | 15.1; 36.6; 17.2 | 1,821; 1,825; 1,817 | 9.27; 10.4; 10.1 | 1,830; 1,822; 1,830 |
+| `published_stall_p99_3500ms_late` | 23.2; 33.9; 27.8 | 1,964; 1,979; 1,964 | 11.2; 10.9; 10.9 | 1,967; 1,996; 1,988 |
+| `published_stall_p99_8000ms_late` | 28.1; 36.7; 28.5 | 2,003; 2,030; 2,019 | 14.5; 17.4; 20.3 | 2,003; 2,007; 2,013 |
+| `idle_cpu` | 7.59; 10.3; 8.48 | 0.499; 0.649; 0.499 | 7.79; 8.04; 8.11 | 0.499; 0.499; 0.499 |
+| `distant_library_upload` | 341; 335; 327 | 318; 330; 324 | 338; 343; 333 | 323; 335; 317 |
+| `distant_library_download` | 332; 336; 331 | 319; 325; 310 | 325; 323; 326 | 322; 316; 331 |
+| `distant_library_first_reply` | 409; 418; 409 | 246; 252; 246 | 408; 408; 410 | 245; 245; 245 |
+| `distant_forward_upload` | 346; 327; 333 | 327; 316; 332 | 344; 344; 337 | 318; 349; 326 |
+| `distant_forward_download` | 359; 333; 358 | 325; 332; 314 | 339; 326; 335 | 334; 329; 334 |
+| `distant_forward_first_reply` | 165; 168; 166 | 246; 251; 246 | 165; 165; 165 | 245; 245; 246 |
+| `distant_connect_upload` | 349; 345; 335 | 329; 319; 344 | 344; 327; 324 | 355; 338; 310 |
+| `distant_connect_download` | 336; 341; 337 | 326; 326; 335 | 331; 336; 322 | 323; 313; 319 |
+| `distant_connect_first_reply` | 498; 503; 500 | 255; 256; 256 | 502; 501; 503 | 256; 254; 257 |
+| `published_distant_tcp_upload` | 5.59; 5.59; 5.59 | 324; 330; 338 | 333; 321; 321 | 347; 347; 314 |
+| `published_distant_tcp_download` | 353; 333; 336 | 340; 345; 362 | 342; 333; 334 | 345; 338; 337 |
+| `published_distant_tcp_first_reply` | 164; 167; 164 | 163; 163; 163 | 164; 165; 165 | 163; 163; 163 |
+| `round_trips` | 41,034; 44,282; 43,253 | 16,372; 17,995; 17,433 | 43,233; 47,443; 47,459 | 16,123; 16,715; 17,536 |
+| `bulk_upload` | 7.85; 8.12; 7.98 | 6.84; 7.69; 7.65 | 6.81; 7.51; 7.6 | 6.26; 7.4; 7.7 |
+| `bulk_download` | 5.56; 7.13; 7.57 | 5.67; 6.39; 6.84 | 5.76; 6.51; 6.8 | 5.73; 5.48; 5.96 |
+| `memory` | 17.7; 17.1; 17.3 | 38.3; 38.3; 38.3 | 12.5; 11.9; 12.4 | 38.4; 38.3; 38.3 |
+| `memory_kernel_part` | 3.84; 3.84; 3.84 | 7.67; 7.67; 7.67 | 3.84; 3.84; 3.84 | 7.67; 7.67; 7.67 |
+| `setup_rate` | 961; 1,096; 1,487 | 1,235; 1,365; 1,423 | 1,154; 1,175; 1,262 | 1,269; 1,237; 1,325 |
+| `setup_latency_p50` | 7.3; 4.52; 4.62 | 2.06; 2.23; 1.99 | 5.4; 5.53; 5.3 | 2.03; 2.05; 2.18 |
+| `scaling_rate_1` | 29,605; 41,423; 41,026 | 17,241; 17,915; 19,738 | 36,262; 44,306; 33,342 | 14,228; 15,374; 13,907 |
+| `scaling_rate_8` | 217,630; 235,573; 256,791 | 119,841; 123,046; 137,294 | 251,577; 232,662; 253,157 | 105,354; 125,994; 134,253 |
+| `scaling` | 7.35; 5.69; 6.26 | 6.95; 6.87; 6.96 | 6.94; 5.25; 7.59 | 7.4; 8.2; 9.65 |
+| `connect_upload` | 3.92; 4.31; 4.64 | 4.22; 5.17; 6.15 | 3.55; 4.71; 4.05 | 4.56; 4.79; 4.74 |
+| `connect_download` | 6.36; 6.11; 7.28 | 3.06; 5.51; 6.06 | 2.79; 5.79; 5.37 | 4.1; 4.31; 4.86 |
+| `forward_upload` | 5.28; 6.65; 7.12 | 7.72; 8.76; 8.77 | 5.82; 5.21; 5.67 | 5.01; 7; 6.51 |
+| `forward_download` | 5.91; 6.85; 6.54 | 3.57; 4.82; 5.79 | 4.22; 6.26; 6 | 4.09; 4.15; 5.25 |
+| `scp` | 2.22; 2.4; 2.3 | 1.44; 1.98; 2.18 | 0.906; 1.84; 2.33 | 1.13; 1.67; 2.2 |
+| `keystroke_p99` | 5.09; 1.65; 1.68 | 33.5; 14.8; 13.4 | 4.98; 2.86; 1.53 | 19.7; 16.6; 16.6 |
+| `keystroke_bulk` | 4.92; 5.31; 6.61 | 1.37; 1.46; 1.75 | 4.6; 5.71; 6.4 | 1.16; 1.37; 1.59 |
+| `connect_start_p50` | 14.6; 14.5; 11.4 | 12.4; 11.9; 10.1 | 16.4; 17.4; 15.6 | 12.1; 12.1; 12.2 |
+| `published_round_trips` | 30,798; 47,061; 49,969 | 14,882; 23,744; 24,756 | 41,642; 36,964; 47,005 | 17,648; 20,102; 22,570 |
+| `published_bulk_upload` | 10.1; 10.5; 10.4 | 16.9; 16.5; 16.8 | 6.91; 8.59; 9.3 | 12.5; 14.3; 16 |
+| `published_bulk_download` | 9.82; 9.82; 9.88 | 13.2; 15.5; 14.8 | 7.12; 9.67; 9.78 | 11.9; 12.9; 18.1 |
+| `published_connections` | 5,947; 6,664; 6,640 | 5,051; 7,911; 7,690 | 4,723; 4,970; 6,337 | 5,378; 5,088; 8,089 |
+
+The benchmark has no direct TCP connection at 80 ms. The published upload's goal, 90% of one, is judged against HAProxy's spliced connection.
+
+## Tables that `docs/performance.md` had before 3b2b42c7
+
+fc94469 is version 0.1.0.
+
+### Cost
+
+Medians and ranges of three runs of 3b941ff9, alternating with 19bcf43 on an otherwise idle machine. The advantage is the ratio to HAProxy 2.6.12 with OpenSSL 3.6.5 in the same run, and is above 1 where ovgate is better.
+
+| | 19bcf43 | 3b941ff9 | HAProxy | Advantage | Goal |
+| --- | --- | --- | --- | --- | --- |
+| `session_mix`: gateway µs per message | 38.4 (34.7 to 39.8) | 36.9 (36.5 to 37.7) | 34.0 (33.7 to 37.3) | 0.93 (0.92 to 0.99) | 1.2, **missed** |
+| `session_mix_total`: with hosts and clients | 287 (270 to 289) | 281 (279 to 282) | 219 (217 to 221) | 0.78 (0.78 to 0.78) | 1.0, **missed** |
+| Latency p99 in that mix, ms | 3.8 (3.2 to 5.4) | 3.3 (3.3 to 3.8) | 1.5 (1.4 to 1.7) | 0.44 (0.42 to 0.46) | |
+| `round_trips` per gateway CPU-second | 40,500 (39,500 to 44,700) | 46,500 (41,500 to 54,100) | 16,100 (14,200 to 17,600) | 2.91 (2.64 to 3.36) | 2.7, missed once |
+| `bulk_upload`, Gbit/s per core | 6.6 (6.5 to 7.0) | 7.6 (7.1 to 8.5) | 7.4 (6.8 to 7.7) | 1.10 (0.97 to 1.12) | 1.3, **missed** |
+| `bulk_download`, Gbit/s per core | 6.3 (5.4 to 6.7) | 6.1 (5.8 to 6.4) | 5.9 (5.3 to 6.2) | 1.09 (0.99 to 1.09) | 1.3, **missed** |
+| `setup`: new sessions per gateway CPU-second | 1,150 (960 to 1,490) | 1,270 (1,150 to 1,400) | 1,420 (1,380 to 1,430) | 0.92 (0.81 to 0.98) | |
+| `memory` per session, KiB | 17.3 (17.2 to 17.5) | 11.8 (11.6 to 11.9) | 38.3, or 25 with OpenSSL 3.0 | 3.2, or 2.1 | 2.2, **missed** against 3.0 |
+
+The mix ran with `--mix-duration 15s --interrupt-interval 250us` on 16 CPUs, and the other rows at the same time on the remaining 16. HAProxy's memory with OpenSSL 3.0 is from other runs.
+
+### Stalls and published services
+
+Medians and ranges of three runs of d84ed36, alternating with fc94469. HAProxy's figures are from the runs of d84ed36.
+
+| | fc94469 | d84ed36 | HAProxy | Goal |
+| --- | --- | --- | --- | --- |
+| `published_session_mix`: gateway µs per message | 36.5 (35.8 to 48.5) | 41.2 (40.0 to 41.6) | 35.2 (30.8 to 40.7) | |
+| With hosts and clients | 272 (269 to 401) | 264 (253 to 266) | 215 (192 to 244) | |
+| Latency p99 in that mix, ms | 3.8 (1.1 to 128) | 1.1 (1.0 to 1.1) | 0.7 (0.6 to 1.4) | |
+| `stall_p99` in the cell with the least advantage, ms | 22 (19 to 42) | 53 (36 to 55) | 207 (207 to 207) | A twentieth of HAProxy, **missed** |
+| 18,750 idle sessions: process time in two runs, % of a core | 13.1 and 17.4 | 7.8 and 9.9 | | 4, **missed** |
+| `storm.yaml`: gateway µs per message | 85.3 (73.6 to 95.8) | 74.9 (73.7 to 82.1) | | Half, **missed** |
+| Hosts' µs per message | 90 (77 to 154) | 90 (77 to 94) | | Not worse |
+| Clients' CPU time, s | 918 (856 to 990) | 947 (882 to 1,132) | | Not worse, **missed** |
+| Stall p99 at 200 migrations a minute, ms | 12 (4.8 to 3,551) | 47 (2.7 to 379) | | 10, **missed** twice |
+| Stall p99 at 2,000 a minute, ms | 27 (5.9 to ∞) | 46 (5.4 to 622) | | 10, **missed** twice |
+| Hot VMs' stall p99 at that rate, ms | 43 (41 to ∞) | 47 (31 to 62) | | |
+| Stall maximum, ms | 85 (44 to ∞) | 122 (46 to 4,256) | | 200, **missed** once |
+| Latency p99 without a migration at that rate, ms | 14 (1.5 to 33,374) | 27 (1.7 to 635) | | 5, **missed** twice |
+| Memory per session, KiB | 17.9 (17.6 to 31.0) | 17.4 (17.3 to 18.9) | | 24 |
+| Virtual CPUs' wait for physical ones, s | 1,015 (28 to 3,473) | 1,131 (17 to 1,752) | | |
+
+| Rows | Command | CPUs |
+| --- | --- | --- |
+| The published mix | `make bench BENCH_FLAGS='--rows NAME --runs 1 --duration 5s'` | 16, after each storm, beside another mix on the remaining ones |
+| `stall_p99` to the idle sessions | The same with `--duration 3s` | 6, beside other load on the remaining ones |
+| `storm.yaml` | `ovgate-sim run workloads/storm.yaml` | 32 |
+
+- `storm.yaml` has 75,000 sessions and 10,000 VMs. Its p99 leaves out the two hot VMs, which have 750 and 1,500 sessions. Each version runs with its own simulator, and only the new one gives each user a client. It also ran the hosts at nice 10 and the other nodes at nice 2, which today's simulator does not.
+- **Only the third pair of storms had its CPUs**, and only it passed. It supplies the low end of every range, so the gateway's cost is the same in both versions. In the first pair, both broke the 2 s limit for a stall. No run lost a session. The waits include the mixes.
+- **`stall_p99` is worse than fc94469's**, mostly after blackouts of 1 s or more. The cause is not known.
+- The idle figures are the process's time, because this kernel counts most short bursts of work as a CPU's idle time. HAProxy sends no heartbeats to idle clients.
+- The other rows were not measured on this commit. On earlier ones, `session_capacity` was 15,000 sessions (HAProxy 26,250; goal 30,000), and `scaling` 4.6 to 5.8 times on 8 cores (goal 6.5). Both **missed** their goals.
+
+Later fixes of bugs cost the following. These are medians and ranges of three runs of `make bench BENCH_FLAGS='--runs 1 --duration 3s'` for each version, in turn, on 32 cores. The third pair was short of CPU time. The ranges of the other rows overlap, except for two cells of stalls after 8 s, whose medians are 5 and 8 ms higher.
+
+| | 4926c63 | 8aced7c |
+| --- | --- | --- |
+| `published_round_trips` per gateway CPU-second | 59,700 (54,300 to 63,800) | 44,900 (35,300 to 47,600) |
+| `published_bulk_upload`, Gbit/s per core | 12.4 (11.5 to 12.9) | 10.3 (9.8 to 10.4) |
+| `published_stall_p99` after a blackout of 1 s, ms | 16 (14 to 16) | 155 (81 to 174) |
+| `scp`, Gbit/s | 2.6 (2.4 to 2.7) | 2.2 (2.1 to 2.3) |
+
+| | 4926c63 | 6a45a5f |
+| --- | --- | --- |
+| `storm.yaml` on 32 cores, which passed in all six runs: gateway µs per message | 77.3 (76.5 to 79.8) | 77.8 (77.0 to 80.8) |
+| Hosts' µs per message | 82.8 (82.4 to 87.1) | 85.7 (83.7 to 89.8) |
+| Stall p99 at 2,000 migrations a minute, ms | 6.7 (6.7 to 8.5) | 6.8 (6.7 to 7.3) |
+| Memory per session, KiB | 17.4 (17.4 to 17.5) | 17.8 (17.7 to 17.8) |
+
+### Failures under load
+
+In `failures.yaml`, 20,000 to 30,000 of 120,000 sessions lose their gateway three times. In `stampede.yaml`, 20,000 of 80,000 do once, and in `failures-published.yaml` a third of the sessions use a published service. Each loss saturates a machine with 32 cores, which also runs the hosts and the users.
+
+**On one machine, they keep the promises only while it has all of its CPU time.** These are three runs of `ovgate-sim run` for each version, in turn. Every run missed goals, and its attempts waited up to 13 to 20 s for CPU time.
+
+| Workload | Version | Runs that kept every promise | The other run |
+| --- | --- | --- | --- |
+| `failures.yaml` | 4926c63 | 2 | 319 silent hangs and a stall of 2.3 s |
+| | c8debf3 | 3 | |
+| `failures-published.yaml` | 4926c63 | 2 | 4,498 silent hangs, 48 assignments without coverage and a stall of 3.3 s |
+| | d791487 | 2 | 2,300 silent hangs, with resets after up to 5.13 s |
+
+The virtual CPUs waited 27 to 754 s for physical ones in the runs that failed, and at most 20 s in the others. The simulator of 4926c63 gives its users priority over the nodes. `stampede.yaml` has no figures for today's.
+
+`stranded.yaml` strands 21,000 and then 30,000 sessions without saturating that machine: its busiest second used 25 cores. 0edf0aa kept every promise with seeds 606 to 608. The last reset came after 4.2 to 4.4 s, and the longest stall was 0.39 to 0.51 s.
+
+`journal/separate-users.md` has all runs, and [capacity.md](../docs/capacity.md) gateway failures on separate machines.
+
 ## d84ed36
 
-The runs behind `docs/performance.md`, in their order.
+The runs behind "Stalls and published services" above, in their order.
 
 | | fc94469 | d84ed36 | HAProxy beside d84ed36 |
 | --- | --- | --- | --- |
@@ -143,7 +326,7 @@ The p50 and p99 leave out the two VMs with 750 and 1,500 sessions. The plot incl
 
 ## The TLS records, beside 19bcf43
 
-On four shared cores the mix had cost 77 to 107 µs a message against 67 to 73 for 19bcf43, in all three pairs, which looked like a regression. On an idle machine with 32 cores it is none: 37.7, 36.9 and 36.5 µs at 3b941ff9 against 39.8, 38.4 and 34.7. `docs/performance.md` has all rows. They replace these of d84ed36, which had OpenSSL 3.0, no interrupt moderation and windows of 5 s:
+On four shared cores the mix had cost 77 to 107 µs a message against 67 to 73 for 19bcf43, in all three pairs, which looked like a regression. On an idle machine with 32 cores it is none: 37.7, 36.9 and 36.5 µs at 3b941ff9 against 39.8, 38.4 and 34.7. "Cost" above has all rows. They replace these of d84ed36, which had OpenSSL 3.0, no interrupt moderation and windows of 5 s:
 
 | | fc94469 | d84ed36 | HAProxy | Goal |
 | --- | --- | --- | --- | --- |
