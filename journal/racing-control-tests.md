@@ -12,6 +12,8 @@ The packages ran in loops on seven cores, with the race detector. About half of 
 | `scenarios.TestGuestsFloodLeavesAnotherTenantsSessionsUnharmed` | On busy cores, the agent sent more slowly than the throttled gateway read, so nothing overflowed. | One plain run, and 2 of 2 beside four busy loops on two cores. | After 5 s without a limit, the gateway stops for 300 ms at a time, until the echoes begin. None of 5 failed beside those loops. |
 | `scenarios.TestSessionsOpenedInAPauseGetPastASmallBacklog`, `TestHandshakesPassAFullAcceptQueueAndAFirewallOnAFaultyNetwork` | Their guests accept in the test's process, beside its bulk transfers. | On saturated cores, one run completed about ten sessions a second. Alone and with stops, none of 20 and 10 runs failed. | They run before the parallel tests. |
 | `ownership.TestPublishedPortOpensAtGatewaysThatMissedAMove` | The public ports close 3 s after the loss of the control plane, and four commands come in between. | They took 2.9 s once, on saturated cores. | It runs before the parallel tests. None of 30 failed. |
+| `scenarios.TestBlockedSessionsStayWithinTheMemoryBudget` | Not traced. Probably slowness: it takes 9 to 13 s alone, and 24 to 76 s beside the other tests. A stall is not ruled out. | In 1 of 5 runs of the package, 16 MiB took over 30 s. None of 20 runs failed alone. | It runs before the parallel tests. |
+| `qemu.TestReusedDevice` | A finished command's output had to be collected within 1 s. | One run on saturated cores. | 5 s, as in the harness. |
 
 Four changes come from reading alone:
 
@@ -39,5 +41,7 @@ Four changes come from reading alone:
 | `controlplane.TestCoverageRequiresFeedWithoutGap` | 20.4 s, set by timers | 23 s |
 | `scenarios.TestPausedVMBlocksAnUpload` | 35 to 43 MiB of growth | 64 MiB |
 | `machines.TestWorkloadRunsOnSeveralMachines` | | Its schedule is fixed in advance, so a host that restarts seconds late fails it. |
+
+With all seven cores saturated for minutes, a QEMU guest took over 90 s to boot, and two stalls in `qemu` and `realclients` reached 2.4 and 2.5 s. Those limits are unchanged.
 
 With `sched_autogroup`, all test processes of one `go test` share one scheduler weight, and each simulated node has its own. So saturated cores starve the test before they starve the product.

@@ -71,7 +71,7 @@ func (s *site) createNamespace() namespace {
 func (s *site) newCommand(inside namespace, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(s.owner.Context(), "nsenter", append([]string{"--target", string(inside), "--net"}, arguments...)...)
 	command.Env = append(os.Environ(), "OVGATE_CONFIG="+filepath.Join(s.directory, "operator.yaml"), "OVGATE_TOKEN=")
-	command.Dir, command.WaitDelay = s.directory, time.Second
+	command.Dir, command.WaitDelay = s.directory, 5*time.Second
 	return command
 }
 

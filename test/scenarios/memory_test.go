@@ -53,9 +53,9 @@ func sumSocketMemory(t *testing.T, pid int) (sum int) {
 	return sum
 }
 
+// This test is not parallel, because each round trip of its small windows would wait behind the other tests' transfers in this process.
 func TestBlockedSessionsStayWithinTheMemoryBudget(t *testing.T) {
 	testenv.RequireRoot(t)
-	t.Parallel()
 	const sessionCount = 100
 	c := startCluster(t, "--publish", memoryFlag)
 	g := createGuest(t, c, "box")
