@@ -1,7 +1,9 @@
 package promises
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -21,6 +23,8 @@ const (
 	samplesFile    = "samples.jsonl"
 	// samplesPerProfile is the number of samples from one heap profile to the next.
 	samplesPerProfile = 60
+
+	compactedRevisionValue = "store_compacted_revision"
 )
 
 // sample holds one process's gauges, and the sizes of its files.
@@ -77,7 +81,7 @@ func readValues(process harness.Node) map[string]float64 {
 			values[name] = number
 		}
 	}
-	_ = filepath.WalkDir(process.DataDirectory, func(_ string, entry fs.DirEntry, err error) error {
+	_ = filepath.WalkDir(process.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return nil
 		}
@@ -85,9 +89,23 @@ func readValues(process harness.Node) map[string]float64 {
 			values["data_directory_bytes"] += float64(info.Size())
 			if entry.Name() == "db" {
 				values["store_database_bytes"] += float64(info.Size())
+				values[compactedRevisionValue] = max(values[compactedRevisionValue], float64(readCompactedRevision(path)))
 			}
 		}
 		return nil
 	})
 	return values
+}
+
+// readCompactedRevision returns the revision of the last finished compaction in etcd's database at path, or 0.
+// The member has locked the file, so this searches its pages. A free page can only have an earlier revision.
+func readCompactedRevision(path string) (revision uint64) {
+	data, _ := os.ReadFile(path) // A restart may have removed it.
+	// The value follows its key. It has a revision of 8 bytes, a separator and a sub-revision of 0.
+	for _, value := range bytes.Split(data, []byte("finishedCompactRev"))[1:] {
+		if len(value) > 8 && bytes.HasPrefix(value[8:], []byte("_\x00\x00\x00\x00\x00\x00\x00\x00")) {
+			revision = max(revision, binary.BigEndian.Uint64(value))
+		}
+	}
+	return revision
 }

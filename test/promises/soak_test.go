@@ -15,7 +15,10 @@ import (
 	"time"
 )
 
-var soakDirectory = flag.String("soak", "", "existing `directory` that TestSoak fills and TestSoakRecord reads")
+var (
+	soakDirectory   = flag.String("soak", "", "existing `directory` that TestSoak fills and TestSoakRecord reads")
+	hasSoakFailover = flag.Bool("soak-failover", false, "give all clients of TestSoak failover")
+)
 
 const (
 	soakHistoryFile = "history.json"
@@ -47,11 +50,15 @@ var flatGauges = map[string]float64{
 }
 
 // TestSoak records a run in which control-0, gateway-0 and host-0 are never restarted, so that a leak accumulates.
+// It has the fleet's faults, and those that make clients reattach and sessions move.
 func TestSoak(t *testing.T) {
 	if *soakDirectory == "" {
 		t.Skip("needs -soak DIRECTORY")
 	}
 	s := newFleetScenario("soak")
+	s.hasTransfers, s.hasFailover = true, *hasSoakFailover
+	moves := newSchedule(0, gatewayTransferDrain, gatewayTermination, networkRebalancing, networkClientReset, networkClientAddress)
+	s.schedules[0].faults = append(s.schedules[0].faults, moves.faults...)
 	s.sampleDirectory, s.historyFile = *soakDirectory, filepath.Join(*soakDirectory, soakHistoryFile)
 	recordHistory(t, s)
 }
@@ -72,7 +79,18 @@ func TestSoakRecord(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Run("retention", func(t *testing.T) { checkRetention(t, h, samples["control-0"]) })
-	t.Run("promises", func(t *testing.T) { checkHistory(h).report(t, fleetRules...) })
+	t.Run("promises", func(t *testing.T) { checkHistory(h).report(t, listSoakRules(h)...) })
+}
+
+// listSoakRules returns the rules of which h must have cases.
+func listSoakRules(h *history) []string {
+	if !h.HasFailover {
+		return append(slices.Clone(fleetRules), ruleDrainWait, ruleFormerHolder, ruleNewHolder)
+	}
+	// checkFailover replaces these.
+	return append(slices.DeleteFunc(slices.Clone(fleetRules), func(rule string) bool {
+		return rule == ruleClientReset || rule == ruleGuestReset || rule == ruleDrain
+	}), ruleFailover)
 }
 
 func loadSamples(t *testing.T) map[string][]sample {
@@ -141,8 +159,7 @@ func checkStoreUsage(t *testing.T, samples []sample) {
 	compactedAt, longestInterval := samples[0].Time, time.Duration(0)
 	for index, s := range samples[1:] {
 		longestInterval = max(longestInterval, s.Time.Sub(compactedAt))
-		// The number of free pages also varies a little without a compaction.
-		if s.Values[usedBytesGauge] < samples[index].Values[usedBytesGauge]-64<<10 {
+		if s.Values[compactedRevisionValue] > samples[index].Values[compactedRevisionValue] {
 			compactedAt = s.Time
 		}
 	}
@@ -175,10 +192,12 @@ func checkRetention(t *testing.T, h *history, samples []sample) {
 			removalCount++
 		}
 	}
-	lossCount := len((&checker{history: h}).findFaults("", span{last.Time.Add(-verdictRetention), last.Time}, gatewayLosses...))
+	// A retirement also leaves a verdict.
+	endKinds := append([]string{gatewayTermination}, gatewayLosses...)
+	verdictCount := len((&checker{history: h}).findFaults("", span{last.Time.Add(-verdictRetention), last.Time}, endKinds...))
 	for name, limit := range map[string]int{
 		tombstoneGauge: removalCount,
-		gatewayGauge:   lossCount + defaultGatewayCount,
+		gatewayGauge:   verdictCount + defaultGatewayCount,
 	} {
 		t.Logf("%s is %.0f, and at most %d are due", name, last.Values[name], limit)
 		if last.Values[name] > float64(limit) {
