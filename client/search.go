@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -22,6 +23,9 @@ import (
 //   - no tombstone has a higher term than those of the earlier rounds.
 //
 // A gateway that passes a session on during a round either still has it when it answers, or has a new tombstone, or has exited.
+//
+// The first nodes end the round, with a denial, if the holder has begun no transfer since its last Witnesses frame.
+// silence.getWitnessQuorum says how many must agree.
 const (
 	// seedCount is the number of nodes that one round asks for the list.
 	seedCount = 3
@@ -39,12 +43,18 @@ type searchState struct {
 // searcher runs the successive rounds for the sessions of one holder. It belongs to one goroutine.
 type searcher struct {
 	monitor *monitor
+	// streams, unless it is nil, limits the TCP queries for the list.
+	streams *streamBudget
 	// terms has the highest term of each session's tombstones.
 	terms map[uint64]uint32
 	// responders has the endpoints of the gateways that have answered the last round.
 	responders []string
 	// timeout limits each query. It doubles after an incomplete round.
 	timeout time.Duration
+	// witnessQuorum is the number of seeds that must answer is_below_transfer_limit.
+	witnessQuorum int
+	// firstSeedCount is the number of seeds that a round asks at its start. It is witnessQuorum if the first has just answered a query.
+	firstSeedCount int
 	// onAnswer, if set, is called concurrently with each gateway that answers.
 	onAnswer func(*ovgatev1.GatewayAddress)
 }
@@ -53,6 +63,8 @@ type searcher struct {
 type gatewayList struct {
 	digest   uint64
 	gateways []*ovgatev1.GatewayAddress
+	// denyingWitness is 0, or the incarnation that has answered is_below_transfer_limit instead of a list.
+	denyingWitness uint64
 }
 
 func newCandidate(gateway *ovgatev1.GatewayAddress) *holder {
@@ -61,7 +73,7 @@ func newCandidate(gateway *ovgatev1.GatewayAddress) *holder {
 
 // searchSessions runs beside a watch's queries. A session stays with the watch until a gateway proves that it has it.
 func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
-	search := &searcher{monitor: monitor}
+	search := &searcher{monitor: monitor, streams: watch.streams}
 	if monitor.options.Failover {
 		search.onAnswer = func(gateway *ovgatev1.GatewayAddress) {
 			monitor.mutex.Lock()
@@ -80,6 +92,8 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 			silences    []*silence
 			ids         []uint64
 		)
+		query := frame.SessionQuery{Holder: model.IncarnationID(watch.incarnation), TransferLimit: math.MaxUint64}
+		search.witnessQuorum = 1
 		monitor.mutex.Lock()
 		startedAt, lastWitness, isRecentCrash := readClock(), watch.lastWitness, watch.hasCrashed
 		for c, silence := range watch.sessions {
@@ -88,6 +102,8 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 				isRecentCrash = isRecentCrash && !silence.wasAbsent() && !silence.isReplaced
 				connections, silences, ids = append(connections, c), append(silences, silence), append(ids, c.session.id)
 				search.recordTerm(c.session.id, c.session.holder.Load().term)
+				query.TransferLimit = min(query.TransferLimit, c.getTransferLimit(watch, silence))
+				search.witnessQuorum = max(search.witnessQuorum, silence.getWitnessQuorum(watch))
 			}
 		}
 		monitor.mutex.Unlock()
@@ -96,14 +112,18 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 		}
 		time.AfterFunc(shortSearchTimeout, watch.evidenceChanges.Notify)
 		seeds := connections[0].session.listSeeds()
+		if search.witnessQuorum > 1 && len(seeds) < 2*search.witnessQuorum {
+			query.TransferLimit = 0 // So few nodes may not make the quorum, and a full search costs no more.
+		}
+		search.firstSeedCount = seedCount
 		if roundCount++; roundCount%2 == 1 && lastWitness != "" {
-			seeds = append([]string{lastWitness}, seeds...)
+			seeds, search.firstSeedCount = append([]string{lastWitness}, seeds...), search.witnessQuorum
 		}
 		if isRecentCrash {
 			// Nothing answers there, and an empty list would wait for it until queryInterval.
 			seeds = slices.DeleteFunc(seeds, func(seed string) bool { return seed == watch.endpoint })
 		}
-		denied := search.runRound(ctx, watch.incarnation, seeds, ids, func(index int, gateway *ovgatev1.GatewayAddress) {
+		denied := search.runRound(ctx, query, seeds, ids, func(index int, gateway *ovgatev1.GatewayAddress) {
 			monitor.mutex.Lock()
 			defer monitor.mutex.Unlock()
 			silences[index].search.wasFound, silences[index].search.deniedAt = true, 0
@@ -122,6 +142,19 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 	}
 }
 
+// getTransferLimit returns the lowest number of the watched holder's transfers with which another gateway can have the session,
+// or 0 for a full search. It requires the monitor's mutex.
+func (c *connection) getTransferLimit(watch *watch, silence *silence) uint64 {
+	conn := c.session
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	// After a Redirect frame, the count is the previous holder's. A failover needs no transfer.
+	if conn.holder.Load().isUnconfirmed || !watch.isHolderOf(conn) || conn.failover != nil || silence.getWitnessQuorum(watch) == 0 {
+		return 0
+	}
+	return c.transferCount + 1
+}
+
 // listSeeds returns the endpoints of all nodes that the session knows, in random order. A rebooted node normally has the same one.
 func (conn *Conn) listSeeds() []string {
 	conn.mutex.Lock()
@@ -137,14 +170,14 @@ func (conn *Conn) listSeeds() []string {
 }
 
 // runRound reports for each of ids whether all gateways deny it. It calls onFound, concurrently, as soon as a gateway has one.
-func (search *searcher) runRound(ctx context.Context, holder uint64, seeds []string, ids []uint64, onFound func(index int, gateway *ovgatev1.GatewayAddress)) (denied []bool) {
+func (search *searcher) runRound(ctx context.Context, query frame.SessionQuery, seeds []string, ids []uint64, onFound func(index int, gateway *ovgatev1.GatewayAddress)) (denied []bool) {
 	search.timeout = max(search.timeout, queryTimeout)
 	denied = make([]bool, len(ids))
-	query := frame.SessionQuery{Holder: model.IncarnationID(holder)}
 	if count := len(search.responders); count > 0 {
 		seeds = append([]string{search.responders[rand.N(count)]}, seeds...)
 	}
 	list := search.fetchAnyList(ctx, query, seeds)
+	query.TransferLimit = 0 // Each gateway must answer with its traces.
 	var (
 		group      sync.WaitGroup
 		mutex      sync.Mutex
@@ -208,8 +241,8 @@ func (list *gatewayList) getGateways() []*ovgatev1.GatewayAddress {
 	return list.gateways
 }
 
-// fetchAnyList returns the first list with a gateway, or else an empty one, or nil. It asks seedCount of the seeds
-// at once, and a further one after each failure and each queryInterval.
+// fetchAnyList returns the first list with a gateway or the denial that completes witnessQuorum, or else an empty list, or nil.
+// It asks firstSeedCount of the seeds at once, a further one after each failure, and seedCount in each queryInterval.
 func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQuery, seeds []string) (emptyList *gatewayList) {
 	ctx, cancel := context.WithTimeout(ctx, search.timeout)
 	defer cancel()
@@ -217,18 +250,28 @@ func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQue
 	askSeeds := func(count int) {
 		for ; count > 0 && len(seeds) > 0; count, seeds = count-1, seeds[1:] {
 			pendingCount++
-			go func(endpoint string) { results <- search.monitor.fetchList(ctx, query, endpoint) }(seeds[0])
+			go func(endpoint string) { results <- search.fetchList(ctx, query, endpoint) }(seeds[0])
 		}
 	}
-	askSeeds(seedCount)
+	var denyingWitnesses []uint64
+	askSeeds(search.firstSeedCount)
 	for ticks := time.Tick(queryInterval); pendingCount > 0; {
 		select {
 		case list := <-results:
-			if len(list.getGateways()) > 0 {
+			pendingCount--
+			switch {
+			case list == nil:
+			case len(list.gateways) > 0:
 				return list
-			}
-			if pendingCount--; list != nil {
+			case list.denyingWitness == 0:
 				emptyList = list
+			case !slices.Contains(denyingWitnesses, list.denyingWitness):
+				if denyingWitnesses = append(denyingWitnesses, list.denyingWitness); len(denyingWitnesses) >= search.witnessQuorum {
+					return list
+				}
+				if len(denyingWitnesses)+pendingCount >= search.witnessQuorum {
+					continue
+				}
 			}
 			askSeeds(1)
 		case <-ticks:
@@ -242,10 +285,12 @@ func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQue
 }
 
 // fetchList returns nil unless the node at endpoint gives a whole list.
-func (monitor *monitor) fetchList(ctx context.Context, query frame.SessionQuery, endpoint string) *gatewayList {
+func (search *searcher) fetchList(ctx context.Context, query frame.SessionQuery, endpoint string) *gatewayList {
 	for list := (&gatewayList{}); ; query.GatewayIndex = uint16(len(list.gateways)) {
-		answer := monitor.exchangeSessionQuery(ctx, query, endpoint)
+		answer := search.monitor.exchangeSessionQuery(ctx, query, endpoint, search.streams)
 		switch {
+		case answer.GetIsBelowTransferLimit():
+			return &gatewayList{denyingWitness: answer.Witness}
 		case answer == nil, list.gateways != nil && answer.GatewayDigest != list.digest:
 			return nil
 		case len(answer.Gateways) == 0 && (answer.GatewayCount > 0 || !answer.KnowsHolder):
@@ -272,7 +317,7 @@ func (search *searcher) queryGateway(ctx context.Context, query frame.SessionQue
 			defer func() { <-slots }()
 			ctx, cancel := context.WithTimeout(ctx, search.timeout)
 			defer cancel()
-			if answer := search.monitor.exchangeSessionQuery(ctx, batch, endpoint); len(answer.GetTraces()) == len(batch.SessionIDs) {
+			if answer := search.monitor.exchangeSessionQuery(ctx, batch, endpoint, nil); len(answer.GetTraces()) == len(batch.SessionIDs) {
 				onAnswer(batchIndex, answer)
 			} else {
 				fail()
@@ -284,8 +329,8 @@ func (search *searcher) queryGateway(ctx context.Context, query frame.SessionQue
 }
 
 // exchangeSessionQuery returns nil if no answer arrives before the end of ctx. It sends a datagram, and also uses
-// TCP if that fails or has no answer within recoveryDelay. Behind a proxy it uses only TCP.
-func (monitor *monitor) exchangeSessionQuery(ctx context.Context, sessionQuery frame.SessionQuery, endpoint string) *ovgatev1.SessionAnswer {
+// TCP if that fails or has no answer within recoveryDelay, and streams allows it. Behind a proxy it uses only TCP.
+func (monitor *monitor) exchangeSessionQuery(ctx context.Context, sessionQuery frame.SessionQuery, endpoint string, streams *streamBudget) *ovgatev1.SessionAnswer {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	encoded := sessionQuery.Encode()
@@ -293,10 +338,15 @@ func (monitor *monitor) exchangeSessionQuery(ctx context.Context, sessionQuery f
 		return monitor.sendSessionQuery(ctx, query{transportStream, endpoint}, encoded)
 	}
 	answers := make(chan *ovgatev1.SessionAnswer, 2)
-	go func() {
-		answers <- monitor.sendSessionQuery(ctx, query{transportDatagram, endpoint}, frame.PadQuery(encoded))
-	}()
-	pendingCount := 2
+	sendQuery := func(transport queryTransport, message []byte) {
+		answer := monitor.sendSessionQuery(ctx, query{transport, endpoint}, message)
+		if answer != nil {
+			streams.recordAnswer(transport)
+		}
+		answers <- answer
+	}
+	go sendQuery(transportDatagram, frame.PadQuery(encoded))
+	pendingCount := 1
 	select {
 	case answer := <-answers:
 		if pendingCount--; answer != nil {
@@ -304,7 +354,10 @@ func (monitor *monitor) exchangeSessionQuery(ctx context.Context, sessionQuery f
 		}
 	case <-time.After(recoveryDelay):
 	}
-	go func() { answers <- monitor.sendSessionQuery(ctx, query{transportStream, endpoint}, encoded) }()
+	if streams.allowWitnessQuery() {
+		pendingCount++
+		go sendQuery(transportStream, encoded)
+	}
 	for range pendingCount {
 		if answer := <-answers; answer != nil {
 			return answer
