@@ -108,6 +108,10 @@ func (c *checker) checkFailover(s sessionRecord, losses []faultRecord) {
 		c.expect(ruleFailoverReset, s.EndTime.Before(loss.Inner.Start.Add(failoverResetLimit)), "%s; %s", s, loss)
 	}
 	isNew := s.Dial.End.After(loss.Outer.Start.Add(-deliveryAllowance))
+	// A pause that begins as the session opens delays the round trip after which the gateway sends the ticket.
+	isNew = isNew || strings.Contains(s.Detail, "no failover ticket") && slices.ContainsFunc(c.pauses[s.VM], func(pause span) bool {
+		return pause.contains(span{s.Dial.End.Add(deliveryAllowance), loss.Outer.Start})
+	})
 	hasGuestEnded := guest.Result != "" && guest.Result != resultReset && guest.Time.Before(s.EndTime) || c.isRemovedBy(s.VM, s.EndTime)
 	// A handoff carries only a part of a large backlog.
 	hasMovedBacklog := strings.Contains(s.Detail, "lacks bytes") && slices.ContainsFunc(c.pauses[s.VM], span{s.Dial.End, s.EndTime}.overlaps)
