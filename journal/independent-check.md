@@ -296,3 +296,49 @@ The stall rule sees only gaps, so it cannot find a session that is merely thrott
 | d84ed36, with 2 hosts; with 24 | 202; 121, 203 |
 
 With a delay of 40 ms and a jitter of 40 ms, which reorders packets, the same load stalled for 16 to 17 s on fc94469 and on c5c920b, and also without pacing. That is not diagnosed.
+
+## The fifth check
+
+**Problem.** Transfers and failover had clusters, but a failover's wait had no rule of its own, and an idle session could wait unnoticed. Upgrades in place, degraded gateways, revocations and session limits had no events. Zones, HTTPS and real address changes still have none; the check's README lists them.
+
+Six clusters were added for `-extended`. Six builds, each without one safeguard, fail the new rules with 9 to 122 violations.
+
+### Findings
+
+| Finding | Outcome |
+| --- | --- |
+| A bulk session hung for good after migrations in quick succession on a long route. | [Fixed](bugs/endless-probing-at-a-shrunk-window.md). A second hang remains. |
+| An isolated successor kept its failover clients waiting after its incarnation had ended. | [Fixed](bugs/ended-successor-holds-clients.md) |
+| The rules expected [an isolated gateway to survive](bugs/check-expects-isolated-gateway-to-survive.md), and took [the wait before a planned abort](bugs/idle-client-counted-as-absent.md) for a stall. | Both rules replaced |
+| A session that moved before its dial returned had its successor's incarnation with the first gateway's address. | The address rule skips it. |
+| The end of a run aborted blocked uploads of plain TCP clients. Their guests' reset then takes 10 min on a published port, and never comes through `forward`, which is an open bug. | Those sessions now end with their guest's reset. |
+
+A failover's deadline was at first 5 s, which found the second fault. On saturated cores it was then missed once by 32 ms, with an isolated gateway. No document promises 5 s, so it is now P3's 5 s and the 2 s from the verdict. The earlier rules allowed 7 to 8 s, and only for sessions with bytes due.
+
+The whole extended run is not in CI. Its seed 1 passed no complete round: two failed for the successor's fault, and the third found the hang. Three of its clusters joined CI, after passing 7 of 7 (`Partitions`) and 6 of 6 runs (`LatePauses`, `RolledBackDeadlines`).
+
+### Three new seeds
+
+All 18 clusters ran with `-extended` on the programs of 1731d567, without the race detector, six or seven at a time on 11 shared cores.
+
+| Seed | Sessions | Migrations | Faults | Clusters that passed |
+| --- | --- | --- | --- | --- |
+| 70741 | 38,846 | 2,385 | 344 | 15 |
+| 70742 | 37,925 | 2,516 | 339 | 17 |
+| 70743 | 40,086 | 2,381 | 340 | 16 |
+
+No byte was wrong or misdelivered, and no EOF was false. **Four clusters broke a promise, and those faults are open:**
+
+| Cluster, seed | Violation | What the record shows |
+| --- | --- | --- |
+| `LongRoutes`, 70743 | One session hung. | Its guest has a firewall, and had 83 segments for which no ACK arrived. The other hangs without a trace had such guests too. |
+| `LongRoutes`, 70741 | Two stalls of 3.8 s | The guest had the repair's window of 32 bytes, and waited for its persist timer, with a timeout of 1.5 s and two backoffs. |
+| `PublishedServices`, 70741 | One stall of 3.5 s | The VM resumed while the MTU was 1,200 bytes. Its guest wrote the last bytes and closed 0.2 s later, and they arrived just after the MTU was restored. We infer that a full segment was dropped until then. |
+| `Transfers`, 70741 | One idle guest was not reset in the run's remaining 32 s. | Its session had moved twice. The second gateway was killed, and the third got its verdict during an aborted migration. The first, which leased the address, still ran. The VM has a firewall, and its five other sessions of that gateway were reset at the resume. The cause is not traced. |
+
+The other two failures were the check's:
+
+| Cluster, seed | Cause |
+| --- | --- |
+| `PublishedServices`, 70743 | The abort at the end of the run, as above. It was corrected afterwards. |
+| `Policy`, 70742 | Two dials retried for 10 s, presumably at the tenant's limit, and returned their last failure: a ticket of a gateway that had restarted 3.8 s earlier. The rule allows for 3 s, and is unchanged. |

@@ -24,6 +24,6 @@ Only new data toward the guest could end that, and the send window was full. An 
 **Open.** That load became `TestLongRoutesKeepPromises`, which still fails for two other reasons:
 
 - A guest with the window of 32 bytes waits for its persist timer, with a timeout of 1 to 2.4 s and up to three backoffs. The ACK of each further resume restarts that timer. Such stalls lasted from 2.3 to 7 s.
-- One session to a guest with a firewall hung for good. Its guest had 75 unacknowledged segments and got no ACK that advanced them. A run of 100 s with traces and a firewall in every guest did not repeat it, so its cause is unknown.
+- In two of eight runs, one session to a guest with a firewall hung for good. Its guest had 75 or 83 unacknowledged segments, and got no ACK that advanced them. A run of 100 s with traces and a firewall in every guest did not repeat it, so its cause is unknown.
 
 **Test.** `TestAnswerAtTheWindowsEdgeMayAcknowledgeOutstandingData`.

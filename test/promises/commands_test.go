@@ -119,12 +119,6 @@ func (r *run) runCommandClient(ctx context.Context, random *rand.Rand, command s
 		}
 		record.Command, record.Gateway = command, unknownGateway
 		record.Dial.End = time.Now()
-		lifetime := ctx
-		if command == commandForward && plan.behavior == behaviorBlockedAbort {
-			// The guest's reset ends this session, also after the load has stopped. An earlier abort would
-			// meet the open bug closed_upload_has_no_timeout of test/knownbugs.
-			lifetime = context.WithoutCancel(ctx)
-		}
-		r.finishSession(ctx, runTraffic(lifetime, record, connection, plan))
+		r.finishSession(ctx, runTraffic(ctx, record, connection, plan))
 	}
 }

@@ -40,6 +40,11 @@ func runTraffic(ctx context.Context, record sessionRecord, connection sessionCon
 	_ = connection.SetDeadline(time.Now().Add(plan.lifetime + hangTimeout))
 	defer connection.Abort()
 	s := &session{record: record, connection: connection, plan: plan, inputEnded: make(chan struct{}), waitStart: time.Now()}
+	if plan.behavior == behaviorBlockedAbort && record.isPlainTCP() {
+		// The guest's reset ends this session, also after the load has stopped. After an earlier RST of the client, the guest's
+		// reset would wait for the upload: for 10 min on a published port, and without limit through forward, which is an open bug.
+		ctx = context.WithoutCancel(ctx)
+	}
 	lifetime, endLifetime := context.WithTimeout(ctx, plan.lifetime)
 	defer endLifetime()
 	if plan.behavior == behaviorBlockedAbort {
