@@ -301,7 +301,7 @@ With a delay of 40 ms and a jitter of 40 ms, which reorders packets, the same lo
 
 **Problem.** Transfers and failover had clusters, but a failover's wait had no rule of its own, and an idle session could wait unnoticed. Upgrades in place, degraded gateways, revocations and session limits had no events. Zones, HTTPS and real address changes still have none; the check's README lists them.
 
-Six clusters were added for `-extended`. Six builds, each without one safeguard, fail the new rules with 9 to 122 violations.
+Six clusters were added for `-extended`. Six builds, each without one safeguard, fail the new rules with 6 to 122 violations.
 
 ### Findings
 
