@@ -76,6 +76,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [multi-machine-runs.md](multi-machine-runs.md) | Runs on several machines |
 | [native-tcp.md](native-tcp.md) | Our own TCP for the guest leg |
 | [netstack-guest.md](netstack-guest.md) | The netstack VM: checkpoints and execution model |
+| [newcomer-trial.md](newcomer-trial.md) | A first deployment from the docs alone |
 | [older-programs.md](older-programs.md) | Ending support for programs older than 19bcf43 |
 | [one-engine.md](one-engine.md) | One engine |
 | [operator-transfers.md](operator-transfers.md) | The operator's side of transfers |
@@ -92,7 +93,11 @@ Each entry has one design decision, with the options that were tried and their f
 | [published-services.md](published-services.md) | Published services: ports and the plain client leg |
 | [published-window.md](published-window.md) | Large windows for published uploads |
 | [qemu-handoff.md](qemu-handoff.md) | Following a QEMU migration |
+| [queries-on-a-shared-link.md](queries-on-a-shared-link.md) | Queries on a shared link |
+| [racing-control-tests.md](racing-control-tests.md) | Tests of the control plane, the commands and real clients that failed by chance |
+| [racing-session-tests.md](racing-session-tests.md) | Intermittent failures of the session tests |
 | [racing-tests.md](racing-tests.md) | Four tests that failed by chance |
+| [racing-unit-tests.md](racing-unit-tests.md) | Unit tests that failed by chance |
 | [reattachment.md](reattachment.md) | A stream that outlives its connection |
 | [reboot-safety.md](reboot-safety.md) | Deciding that a host may reboot |
 | [receive-livelock.md](receive-livelock.md) | An overloaded loop must read before it retransmits |
@@ -116,6 +121,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [simulator-cost.md](simulator-cost.md) | Hundreds of processes on one machine |
 | [single-sign-on.md](single-sign-on.md) | Single sign-on |
 | [slow-control-disk.md](slow-control-disk.md) | A slow disk on one control node |
+| [soak.md](soak.md) | The soak with transfers and failover |
 | [split-client-hello.md](split-client-hello.md) | A split ClientHello made the gateway hold a client's last bytes |
 | [ssh-connection-sharing.md](ssh-connection-sharing.md) | Shared SSH connections and tenants |
 | [stalls-at-high-loss.md](stalls-at-high-loss.md) | The longest stalls at 20% loss |

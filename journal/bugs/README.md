@@ -68,6 +68,8 @@
 | [empty-and-octal-flags.md](empty-and-octal-flags.md) | `--allow ""` admitted every source, and `--port 0022` meant 18 |
 | [end-after-unsaved-arrival.md](end-after-unsaved-arrival.md) | A domain's end was missed after an unsaved or unseen arrival |
 | [ended-port-quarantine-repeats.md](ended-port-quarantine-repeats.md) | A gateway repeated a public port's quarantine |
+| [ended-successor-holds-clients.md](ended-successor-holds-clients.md) | A gateway that had ended kept its failover clients waiting |
+| [endless-probing-at-a-shrunk-window.md](endless-probing-at-a-shrunk-window.md) | A repair probed forever, and its session hung |
 | [equal-mac-refuses-deletion.md](equal-mac-refuses-deletion.md) | Another guest's MAC address refuses a deletion |
 | [external-restore-unnoticed.md](external-restore-unnoticed.md) | A quick restore of an external etcd went unnoticed |
 | [failed-start-closes-public-ports.md](failed-start-closes-public-ports.md) | A gateway in a restart loop closed the other's public ports |
