@@ -1,6 +1,6 @@
 # The whole fleet on separate machines
 
-All runs used virtual machines with a 1,500-byte MTU and a user-space tunnel; see `multi-machine-runs.md`. Each was run once. The first series took 688 core-hours. The second took 377. The third took 441. The fourth, at the end of this file, took 488 and has the current figures.
+All runs used virtual machines with a 1,500-byte MTU and a user-space tunnel; see `multi-machine-runs.md`. Each was run once. The first series took 688 core-hours. The second took 377. The third took 441. The fourth took 488. The fifth, at the end of this file, took 875 and has the current figures.
 
 ## gentrix.yaml
 
@@ -244,7 +244,22 @@ The same two runs then lost 12 of 36 host machines, for 13 s and 10 s by their e
 
 ## Fourth series
 
-Commit d84ed36, with the changes of `saturated-link.md`. `docs/capacity.md` has the table. The runs with 300,000 sessions had 23 or 24 host machines and 22 to 25 client machines. That is a third fewer than in the third series, so hosts and clients had less CPU time, and stalls do not compare exactly.
+Commit d84ed36, with the changes of `saturated-link.md`. Every count of the checker was zero in all four runs. Times are in ms, and bold figures break a promise.
+
+| Sessions, gateway machines | Phase | Stall p50 | Stall p99 | Hot VMs' p99 | Stall maximum | p99 without a migration | Network p99 | Reset |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 300,000 on 32 | 200 migrations a minute | 7 | 43 | 231 | 564 | 21 | 17 | |
+| | 2,000 a minute | 6 | 40 | 975 | 1,282 | 21 | 17 | |
+| | A node killed, one lost, the control plane down | 7 | 50 | 196 | 430 | 27 | 17 | 3,957 |
+| 300,000 on 16, at the network's limit | 200 a minute | 14 | 142 | 387 | 1,454 | 109 | 74 | |
+| | 2,000 a minute | 15 | 158 | 231 | 996 | 123 | 79 | |
+| | A node killed, one lost, the control plane down | 16 | 355 | 465 | 1,207 | 317 | 153 | 4,095 |
+| 300,000 on 32, at 2,000 a minute | Two nodes lost at once | 9 | 208 | | 672 | 123 | 25 | 4,235 |
+| | A third of the hosts cut off for 10 s | 11 | **2,358** | | **4,788** | 21, then 58 | up to 121 | |
+| 1,000,000 on 90 | 2,000 a minute | 22 | 141 | 497 | 1,426 | 72 | 52 | |
+| | A node lost | 22 | 158 | | **35,230** | 88 | 60 | 4,483 |
+
+The runs with 300,000 sessions had 23 or 24 host machines and 22 to 25 client machines. That is a third fewer than in the third series, so hosts and clients had less CPU time, and stalls do not compare exactly.
 
 | Run | Delivered | Gateway CPU for a message | Memory for a session | A gateway machine's packets a second: in, out | Connect p99 | Reconnect maximum |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -307,4 +322,51 @@ A first attempt failed and cost 50 core-hours: it allowed one minute for the sta
 Two questions need more than one machine, since 300,000 sessions saturate 32 cores:
 
 1. Does `gentrix.yaml` reach a stall p99 of 20 ms and a maximum of 200 ms with reattachment and transfers, also while its gateways are rebooted in turn (`gentrix-reboot.yaml`)? That needs the 32 gateway machines of the fourth series.
-2. Do 1,000,000 active sessions keep every promise through a storm and a zone's loss (`zone-loss.yaml`)? The surviving two thirds of the gateway machines must carry all of them, which takes 108 tunnels. A run of 280,000 sessions on the first question's machines rehearses it.
+2. Do 1,000,000 active sessions keep every promise through a storm and a zone's loss (`zone-loss.yaml`)? The surviving two thirds of the gateway machines must carry all of them, which takes about 100 tunnels. A run of 280,000 sessions on the first question's machines rehearses it.
+
+**Both answers are no.** `docs/capacity.md` has the table. The network was three to five times as noisy as in the fourth series: its p99 was 52 to 168 ms against 17, and the hypervisor took up to 4 cores of a client machine. No older version ran beside these, so the two series do not compare.
+
+### The rehearsal: 280,000 sessions lose a zone
+
+30 gateway machines, 30 host machines and 24 client machines. 80% of the clients reconnect at once, and the others within 3 s.
+
+| | Every client searches all gateways | [The count of transfers](redirects.md#a-search-for-each-client-of-a-crashed-gateway), first version |
+| --- | --- | --- |
+| Last reset of a client; of a guest | 32.6 s; 3.8 s | 12.1 s; 3.5 s |
+| Longest stall | 25.5 s | 8.1 s |
+| Network p99, 10 to 20 s after the loss | 3,326 ms | 47 ms |
+| Sessions that degraded gateways moved | At least 5,512 | 0 |
+| Reconnects | All within 48 s | **Over half never** |
+
+The fix made the last row worse. All 99,000 clients now reached the two brokers within seconds, whose tunnels then took 50,000 to 100,000 packets a second and completed almost no handshake. Admission sheds CPU load, and cannot shed packets. A fallback ticket does not help, since the simulated users turn to other VMs. The resets were still late because each client process, with 1,400 affected users, was 8 s behind.
+
+### gentrix.yaml
+
+| | 3b2b42c7 | With the count, and [the budget for TCP queries](queries-on-a-shared-link.md) |
+| --- | --- | --- |
+| Client machines that saturated their links | Three, until the run's end | Three, for 8, 80 and 133 s |
+| Lost sessions | **186** | 0 |
+| Last reset after a kill; after a machine's loss | 26.8 s; some never | 3.9 s; 4.1 s |
+| Silent hangs | 22,464 | 1,595 |
+| Assignments without coverage; leaked sessions | 30; 13,303 | 20; 1 |
+
+The episodes that we looked at began while the hypervisor took 3 to 4 of the machine's 6 cores. Such a machine's echoes then took up to 58 s, so its tunnel queues far more than a router would, and no query's answer arrives in time. The second run preceded the review of the budget, which allows a few more queries.
+
+### Reboots
+
+The same code. Each node got SIGTERM 15 s after the previous one, and 424,479 transfers lost nothing. A restarted node is empty, so the last ones held 32,000 sessions and needed 10 to 24 s. The longest stalls, 5.7 and 7.2 s, coincide with two client machines whose echoes took seconds. The checker also reported 1,057 sessions on a drained node. Probably one of its two machines had restarted while the other still drained.
+
+### 1,000,000 sessions
+
+1731d567 on 256 machines. After the rehearsal, the clients' reconnects were spread over 90 s. That did not suffice.
+
+The first attempt cost 110 core-hours without a session: 255 machines listed 20,000 tenants twice a second, and the registration had not ended after 220 s. The fourth series had guessed that cause, and we had not acted on it. Without those polls, the whole startup takes 90 s.
+
+- **The storm** had 7,946 migrations in 70 s. Of its 20 worst pauses, 19 stalled sessions of one gateway, for 5 to 9 s. One session of another stalled for 38 s. Neither was traced.
+- **Verdicts** on the 32 lost gateways were issued from 3 to 13 s after the loss. Some surviving tunnels dropped packets by then.
+- **For the next 50 s the client machines used 4.4 cores each, and sent a quarter of their usual packets.** The generator's lag was 60 s at p99, and counts in every stall. There is no profile. One guess: a late verdict voids the witnesses' counts, so 1,500 users in each process began a search of 95 gateways, far beyond its 20,000 descriptors. The other: the simulator recomputes its table of 130,000 VMs after each of 44,000 deletions.
+- The brokers' links were saturated from then on, and 16,785 of 20,000 overlays accepted no session in the verification.
+- Guests were reset after up to 48 s in the four faults that we read. That was not traced.
+- Four sessions, which a degraded gateway moved in the last 30 s, had not ended or received their last 3,556 bytes.
+
+Not tried: a search whose concurrency is bounded in the process, a count that outlasts a late verdict, and more than three control nodes. A run with real users' CPUs would need about ten times the client machines.
