@@ -253,10 +253,13 @@ func TestTombstoneKeepsThePortAndResetsAnOrphan(t *testing.T) {
 		t.Errorf("the tombstone claims term %d, expected 3", term)
 	}
 	loop.answerClaim(model.ClaimGranted)
-	tickleCount := len(loop.takeSegments())
+	tickles, quadrants := loop.takeSegments(), map[[2]uint32]bool{}
+	for _, tickle := range tickles {
+		quadrants[[2]uint32{tickle.SequenceNumber() >> 31, tickle.AckNumber() >> 31}] = true
+	}
 	loop.receiveGuestAck(1)
-	if tickleCount != 1 || !hasReset(loop.takeSegments()) {
-		t.Errorf("the tombstone has sent %d tickles, expected 1 and then a RST", tickleCount)
+	if len(tickles) != 4 || len(quadrants) != 4 || !hasReset(loop.takeSegments()) {
+		t.Errorf("the tombstone has sent %d tickles in %d quadrants, expected 4 in 4 and then a RST", len(tickles), len(quadrants))
 	}
 	loop.handleDatagram(loop.config.Socket.Endpoint(), encodeGuestDatagram(loop.key.GatewayPort, header.TCPFlagRst, 1, 0))
 	if _, isFree := loop.allocateConnection(loop.key.VM, loop.key.GuestPort); !isFree || loop.fleet.addressCount != 0 {

@@ -180,6 +180,17 @@ func NewTickle(source, destination Address, sourcePort, destinationPort uint16) 
 	}
 }
 
+// QuadrantCount is the number of quadrants for ShiftToQuadrant.
+const QuadrantCount = 4
+
+// ShiftToQuadrant returns a tickle with 2^31 added to none, one or both of its numbers. In one quadrant
+// both numbers are old for the connection, and netfilter passes such a segment since Linux 6.1.
+func (segment EmptySegment) ShiftToQuadrant(quadrant uint32) EmptySegment {
+	segment.Sequence += (quadrant & 1) << 31
+	segment.Acknowledgment += (quadrant >> 1) << 31
+	return segment
+}
+
 // Encode returns the packet.
 func (segment EmptySegment) Encode() (data [EmptySegmentSize]byte) {
 	encodeIPHeader(data[:], uint8(header.TCPProtocolNumber), segment.Source, segment.Destination)
