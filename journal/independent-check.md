@@ -334,7 +334,7 @@ No byte was wrong or misdelivered, and no EOF was false. **Four clusters broke a
 | `LongRoutes`, 70743 | One session hung. | Its guest has a firewall, and had 83 segments for which no ACK arrived. The other hangs without a trace had such guests too. |
 | `LongRoutes`, 70741 | Two stalls of 3.8 s | The guest had the repair's window of 32 bytes, and waited for its persist timer, with a timeout of 1.5 s and two backoffs. |
 | `PublishedServices`, 70741 | One stall of 3.5 s | The VM resumed while the MTU was 1,200 bytes. Its guest wrote the last bytes and closed 0.2 s later, and they arrived just after the MTU was restored. We infer that a full segment was dropped until then. |
-| `Transfers`, 70741 | One idle guest was not reset in the run's remaining 32 s. | Its session had moved twice. The second gateway was killed, and the third got its verdict during an aborted migration. The first, which leased the address, still ran. The VM has a firewall, and its five other sessions of that gateway were reset at the resume. The cause is not traced. |
+| `Transfers`, 70741 | One idle guest was not reset in the run's remaining 32 s. | Its session had moved twice. The second gateway was killed, and the third got its verdict during an aborted migration. The first, which leased the address, still ran. The VM has a firewall, and its five other sessions of that gateway were reset at the resume. [Since fixed](bugs/tombstone-tickles-dropped.md). |
 
 The other two failures were the check's:
 

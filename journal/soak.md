@@ -63,7 +63,7 @@ No byte was wrong or misdelivered. **Both records fail the check.**
 
 | Run | Violations | Cause |
 | --- | --- | --- |
-| Plain | 4 of 3,611 resets of a guest were late or missing | **Open, and not traced.** All four sessions had been transferred, and went to the guest with a firewall. Their new holder was lost, and the VM migrated between that loss and the verdict, or across the verdict. In one event, ten sessions of that VM that had never moved were reset 13 ms after the verdict. Of its three transferred ones, one was reset 6.5 s later, at the next resume. The two idle ones stayed open until the VM's removal after 10 s, and the one of the other event for 89 s. The clients were reset in time. The gateway with the sessions' ingress address was alive. |
+| Plain | 4 of 3,611 resets of a guest were late or missing | [Since fixed](bugs/tombstone-tickles-dropped.md). All four sessions had been transferred, and went to the guest with a firewall. Their new holder was lost, and the VM migrated between that loss and the verdict, or across the verdict. In one event, ten sessions of that VM that had never moved were reset 13 ms after the verdict. Of its three transferred ones, one was reset 6.5 s later, at the next resume. The two idle ones stayed open until the VM's removal after 10 s, and the one of the other event for 89 s. The clients were reset in time. The gateway with the sessions' ingress address was alive. |
 | Failover | 2 of 1,843 failovers took 8.9 and 9.6 s | The gateways followed a control node that had just lost its peers. A failover needs a confirmation from the last 3 s, but they leave such a node only after 5 s. Both VMs resumed within those 2 s, and the clients' backoff added 1.2 s. Inferred from the logs' times. Open. |
 | Failover | 2 more took 12 s | A second gateway was isolated meanwhile. The times fit a wait of 8 s at that ended incarnation, which a767d2d8 has since fixed. Inferred. |
 | Failover | 2 of 2,083 sessions ended with their gateway | Each opened within 1 ms of a pause's start, and its gateway was lost in that pause. The gateway sends the failover ticket only once the guest has answered a probe. That is the documented limit for new sessions, for which the rule allowed 500 ms. It now allows the pause too, if the client had no ticket. |

@@ -252,6 +252,7 @@
 | [tickles-of-hot-vm-late.md](tickles-of-hot-vm-late.md) | A hot VM's last resets were late after a migration |
 | [tickles-restart-at-handoff.md](tickles-restart-at-handoff.md) | Quick migrations kept a guest from being reset |
 | [token-vm-in-another-case.md](token-vm-in-another-case.md) | A token for the VM `WEB` could not reach `web` |
+| [tombstone-tickles-dropped.md](tombstone-tickles-dropped.md) | A guest's firewall dropped a tombstone's tickles |
 | [traffic-test-counts-connecting-session.md](traffic-test-counts-connecting-session.md) | A test of the load generator failed on a busy machine |
 | [udp-segment-refused.md](udp-segment-refused.md) | Messages were dropped where Linux refuses UDP_SEGMENT |
 | [unanswered-sessions-throttle-a-vm.md](unanswered-sessions-throttle-a-vm.md) | Unanswered sessions throttled a VM's other downloads |
