@@ -4,7 +4,7 @@
 
 **Cause.** After that verdict, both the agent and the first gateway's tombstone try to reset the guest. On a running VM the agent is normally first. During a pause the tombstone's claim is pending, so the agent asks before its reset, and grants the claim. The record then names a live gateway, and the agent resets nothing. The tombstone's leg has never had a TCP endpoint, so its tickle had 0 in both numbers. With `ct state invalid drop`, that passes for one connection in four, and fails for the others in every round. [guest-resets.md](../guest-resets.md#stateful-firewalls) has the same fault in the agent.
 
-No test had a tombstone and a firewall together, and the simulation's tombstone gets an answer to every tickle. The records have no packets, so that their five cases had this cause is inferred from the conditions.
+No test had a tombstone and a firewall together, and the simulation's tombstone gets an answer to every tickle. The records have no packets, so that their five cases had this cause is inferred from the conditions. In one of the soak's two events the verdict fell into a pause. In the other it followed the resume by 35 ms, so the tombstone must have won the race on a running VM.
 
 | Option | Verdict |
 | --- | --- |
