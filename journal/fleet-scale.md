@@ -370,3 +370,7 @@ The first attempt cost 110 core-hours without a session: 255 machines listed 20,
 - Four sessions, which a degraded gateway moved in the last 30 s, had not ended or received their last 3,556 bytes.
 
 Not tried: a search whose concurrency is bounded in the process, a count that outlasts a late verdict, and more than three control nodes. A run with real users' CPUs would need about ten times the client machines.
+
+## Sixth series
+
+One question: at full size, where does the time of a stall go, and why are the last sessions last? That needs the 90 machines of the fifth series, with counters on each. [where-the-time-goes.md](where-the-time-goes.md) has the answer.
