@@ -31,6 +31,8 @@ The benchmark program of 3b2b42c7 measured both versions' binaries, so both had 
 
 The virtual CPUs waited 14, 430 and 142 s in the runs of 19bcf43, and 177, 45 and 5 s in those of 3b2b42c7. A direct `scp` had 1.86, 2.08 and 2.38 Gbit/s in the first, and 1.26, 2.13 and 2.01 in the second. The benchmark noted 12 to 13% of foreign load before `connect` in the first run of 19bcf43, and before `published_bulk_upload` in its third. No row failed. The units are those of `docs/performance.md`.
 
+The mixes and `memory_ssl30`, which is `memory` beside the system's OpenSSL 3.0, are a series of their own on all 32 CPUs, with `--mix-duration 20s --interrupt-interval 250us`. Its waits were 3, 4 and 6 s for 19bcf43, and 17, 26 and 7 s for 3b2b42c7.
+
 | Row | 19bcf43 | HAProxy beside it | 3b2b42c7 | HAProxy beside it |
 | --- | --- | --- | --- | --- |
 | `stall_p99` | 16.7; 36.1; 59.7 | 208; 206; 211 | 9.76; 12.1; 11.4 | 208; 206; 207 |
@@ -90,8 +92,31 @@ The virtual CPUs waited 14, 430 and 142 s in the runs of 19bcf43, and 177, 45 an
 | `published_bulk_upload` | 10.1; 10.5; 10.4 | 16.9; 16.5; 16.8 | 6.91; 8.59; 9.3 | 12.5; 14.3; 16 |
 | `published_bulk_download` | 9.82; 9.82; 9.88 | 13.2; 15.5; 14.8 | 7.12; 9.67; 9.78 | 11.9; 12.9; 18.1 |
 | `published_connections` | 5,947; 6,664; 6,640 | 5,051; 7,911; 7,690 | 4,723; 4,970; 6,337 | 5,378; 5,088; 8,089 |
+| `session_mix` | 37.3; 33.5; 37.7 | 34; 35.9; 40.6 | 33.96; 36.18; 34.99 | 40.11; 40.89; 39.14 |
+| `session_mix_total` | 309; 282.6; 306.5 | 232.3; 242.2; 264 | 289.8; 302.2; 293.9 | 254.9; 263.5; 254.9 |
+| `session_mix_p99` | 3.77; 3.23; 3.09 | 1.23; 1.54; 1.76 | 2.75; 2.9; 2.84 | 1.57; 9.21; 1.63 |
+| `published_session_mix` | 29.2; 31; 31.4 | 25; 25.5; 26.4 | 35.7; 35.85; 33.96 | 25.9; 26.46; 26.99 |
+| `published_session_mix_total` | 262.2; 263.7; 270 | 212; 212.7; 218 | 295.1; 305.2; 279.8 | 219.4; 220.6; 229.7 |
+| `published_session_mix_p99` | 2.42; 2.46; 2.46 | 0.78; 0.83; 0.78 | 2.58; 2.54; 2.48 | 0.83; 0.82; 0.82 |
+| `memory_ssl30` | 17.58; 17.38; 17.02 | 24.94; 24.93; 24.95 | 12.05; 12.47; 12.16 | 24.93; 24.94; 24.93 |
 
 The benchmark has no direct TCP connection at 80 ms. The published upload's goal, 90% of one, is judged against HAProxy's spliced connection.
+
+### The kernel fast path
+
+Each run of 3b2b42c7 in the mixes' series had `session_mix` without and with `--host-flag=--fast-path-device=eth0`, then `round_trips` with `--duration 3s` in the same order, then the published mix. HAProxy's figures are in parentheses.
+
+| | Without | With |
+| --- | --- | --- |
+| Mix: gateway µs per message | 34.0 (40.1); 36.2 (40.9); 35.0 (39.1) | 38.2 (37.4); 40.9 (41.9); 34.9 (33.1) |
+| Hosts and guests | 119 (79); 117 (85); 114 (79) | 132 (82); 140 (84); 113 (68) |
+| Clients | 136 (135); 150 (138); 145 (137) | 155 (130); 164 (145); 145 (125) |
+| Total | 290 (255); 302 (264); 294 (255) | 325 (249); 344 (271); 293 (226) |
+| Latency p99, ms | 2.8 (1.6); 2.9 (9.2); 2.8 (1.6) | 5.9 (1.7); 5.6 (1.7); 5.0 (1.1) |
+| Round trips per gateway CPU-second | 38,225 (16,386); 38,131 (14,189); 53,450 (15,651) | 41,289 (13,297); 39,810 (14,288); 47,164 (17,013) |
+| Hosts' µs for each | 41.3 (116); 43.7 (130); 34.8 (119) | 40.2 (122); 41.5 (126); 37.0 (116) |
+
+The [earlier gain of 11 to 19%](host-fast-path.md) on the mix did not appear. That measurement had 8,000 sessions on 4 busy CPUs and counted profile samples, and this one 18,750 on 32 idle CPUs and counts non-idle time. The cause of the difference is not traced. `fast_path_packets_total` was not read, so the fast path may have carried few packets. The order was the same in each run.
 
 ## Tables that `docs/performance.md` had before 3b2b42c7
 
