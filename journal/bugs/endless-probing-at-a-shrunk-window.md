@@ -21,9 +21,9 @@ Only new data toward the guest could end that, and the send window was full. An 
 
 **Result.** Three runs with 1,028 migrations had no stall above 1.41 s.
 
-**Open.** That load became `TestLongRoutesKeepPromises`, which still fails for two other reasons:
+**Open.** That load became `TestLongRoutesKeepPromises`, which then failed for two other reasons:
 
 - A guest with the window of 32 bytes waits for its persist timer, with a timeout of 1 to 2.4 s and up to three backoffs. The ACK of each further resume restarts that timer. Such stalls lasted from 2.3 to 7 s.
-- In two of eight runs, one session to a guest with a firewall hung for good. Its guest had 75 or 83 unacknowledged segments, and got no ACK that advanced them. A run of 100 s with traces and a firewall in every guest did not repeat it, so its cause is unknown.
+- In two of eight runs, one session to a guest with a firewall hung for good. Its guest had 75 or 83 unacknowledged segments, and got no ACK that advanced them. A run of 100 s with traces and a firewall in every guest did not repeat it. [A later analysis](held-ack-outside-a-firewalls-window.md) found a cause and removed it.
 
 **Test.** `TestAnswerAtTheWindowsEdgeMayAcknowledgeOutstandingData`.

@@ -24,12 +24,13 @@ func (e *Endpoint) Preload(end time.Duration) {
 // flushPreload is FlushWithin for a paused connection.
 func (c *Conn) flushPreload(allowance Allowance, now time.Duration, status *Status) {
 	if now < c.preloadEnd && c.isHoldingAck() {
-		if !allowance.IsPreloadFull {
+		maySendData := !allowance.IsPreloadFull && !c.isHoldingData()
+		if maySendData {
 			c.flushData(allowance.DataSize, now)
 		}
 		c.send.describeData(status)
 		// Resume submits the connection again, so it need not wait for a turn.
-		status.HasBacklog = status.HasBacklog && !allowance.IsPreloadFull
+		status.HasBacklog = status.HasBacklog && maySendData
 		status.IsPreloading = true
 	}
 }

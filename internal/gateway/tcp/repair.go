@@ -238,6 +238,14 @@ func (r *guestTimerRepair) isHoldingData() bool {
 	return r.phase == repairResampled || (r.isHeldAckUnsafe && !r.hasTimedOut)
 }
 
+// exceedsHeldAckDistance reports whether the guest's firewall might not track data that carries the held ACK.
+// acknowledged and advertisedEdge are those of the last ACK. A duplicate can lower the held ACK below it
+// although the guest has received it, and the guest may then send up to advertisedEdge.
+func (r *guestTimerRepair) exceedsHeldAckDistance(acknowledged, advertisedEdge seqnum.Value) bool {
+	heldAck := r.getHeldAck()
+	return r.isHoldingAck() && heldAck.LessThan(acknowledged) && heldAck.Size(advertisedEdge) > maxHeldAckDistance
+}
+
 // isHoldingSACK excludes SACKs whose RTT sample could be the whole outage, and would delay the persist timer.
 func (r *guestTimerRepair) isHoldingSACK() bool {
 	return r.window == smallRepairWindow && !r.hasRecentFragment

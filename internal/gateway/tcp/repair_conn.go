@@ -16,8 +16,11 @@ import (
 const maxSampledDelay = time.Second
 
 func (c *Conn) isHoldingAck() bool  { return c.repair != nil && c.repair.isHoldingAck() }
-func (c *Conn) isHoldingData() bool { return c.repair != nil && c.repair.isHoldingData() }
 func (c *Conn) isHoldingSACK() bool { return c.repair != nil && c.repair.isHoldingSACK() }
+
+func (c *Conn) isHoldingData() bool {
+	return c.repair != nil && (c.repair.isHoldingData() || c.repair.exceedsHeldAckDistance(c.receive.acknowledged, c.receive.advertisedEdge))
+}
 
 func (c *Conn) isRepairUrgent() bool {
 	return c.repair != nil && c.repair.isUrgent(c.receive.isAckDue || c.receive.isSACKDue)
