@@ -99,6 +99,7 @@
 | [handshake-after-one-way-cut.md](handshake-after-one-way-cut.md) | A handshake waited for gVisor's next SYN-ACK |
 | [health-checks-use-up-ports.md](health-checks-use-up-ports.md) | One tenant's health checks used up a gateway's ports |
 | [heartbeats-postpone-reset.md](heartbeats-postpone-reset.md) | A gateway's own heartbeats postponed a guest's reset |
+| [held-ack-outside-a-firewalls-window.md](held-ack-outside-a-firewalls-window.md) | A held ACK was outside a firewall's window, and its session hung |
 | [held-datagrams-after-wrap.md](held-datagrams-after-wrap.md) | Held datagrams replaced bytes 4 GiB later |
 | [host-removal-test-counts-both-directions.md](host-removal-test-counts-both-directions.md) | The test of a host's removal counted the guest's own retransmissions |
 | [hung-neighbors-stall-migration.md](hung-neighbors-stall-migration.md) | Hung domains stalled another domain's arrival |
