@@ -148,6 +148,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [verdict-queries.md](verdict-queries.md) | The cost of learning a verdict |
 | [verdict-quorums.md](verdict-quorums.md) | Who may declare a gateway dead |
 | [vm-ownership.md](vm-ownership.md) | Who may state a VM's location |
+| [where-the-time-goes.md](where-the-time-goes.md) | Where the time of a stall goes at full size |
 | [zones.md](zones.md) | Zones |
 
 [bugs/](bugs/README.md) has one entry for each bug.

@@ -373,4 +373,4 @@ Not tried: a search whose concurrency is bounded in the process, a count that ou
 
 ## Sixth series
 
-One question: at full size, where does the time of a stall go, and why are the last sessions last? That needs the 90 machines of the fifth series, with counters on each. [where-the-time-goes.md](where-the-time-goes.md) has the answer.
+One question: at full size, where does the time of a stall go, and why are the last sessions last? That needs the 90 machines of the fifth series, with counters on each. It took 44 core-hours. [where-the-time-goes.md](where-the-time-goes.md) has the answer.
