@@ -2,7 +2,7 @@
 
 ## 3b2b42c7
 
-The runs behind `docs/performance.md`. Each series had a fresh machine with 32 cores, began with the older version, and had no warm-up. No run was discarded or repeated.
+The runs behind `docs/performance.md`. Each series had a fresh machine with 32 cores, began with the older version, and had no warm-up. No run was discarded.
 
 ### The storm
 
@@ -32,6 +32,8 @@ The benchmark program of 3b2b42c7 measured both versions' binaries, so both had 
 The virtual CPUs waited 14, 430 and 142 s in the runs of 19bcf43, and 177, 45 and 5 s in those of 3b2b42c7. A direct `scp` had 1.86, 2.08 and 2.38 Gbit/s in the first, and 1.26, 2.13 and 2.01 in the second. The benchmark noted 12 to 13% of foreign load before `connect` in the first run of 19bcf43, and before `published_bulk_upload` in its third. No row failed. The units are those of `docs/performance.md`.
 
 The mixes and `memory_ssl30`, which is `memory` beside the system's OpenSSL 3.0, are a series of their own on all 32 CPUs, with `--mix-duration 20s --interrupt-interval 250us`. Its waits were 3, 4 and 6 s for 19bcf43, and 17, 26 and 7 s for 3b2b42c7.
+
+Five rows were worse than 19bcf43's in all three runs, so they got three more pairs, whose waits were at most 3 s. Those are the fourth to sixth figures. `bulk_upload` was then better in all three, and the ranges of `published_session_mix` overlapped. `published_bulk_upload` and `connect_start` were again worse in all three, and so was the download through `connect`, by 3 to 5%.
 
 | Row | 19bcf43 | HAProxy beside it | 3b2b42c7 | HAProxy beside it |
 | --- | --- | --- | --- | --- |
@@ -71,7 +73,7 @@ The mixes and `memory_ssl30`, which is `memory` beside the system's OpenSSL 3.0,
 | `published_distant_tcp_download` | 353; 333; 336 | 340; 345; 362 | 342; 333; 334 | 345; 338; 337 |
 | `published_distant_tcp_first_reply` | 164; 167; 164 | 163; 163; 163 | 164; 165; 165 | 163; 163; 163 |
 | `round_trips` | 41,034; 44,282; 43,253 | 16,372; 17,995; 17,433 | 43,233; 47,443; 47,459 | 16,123; 16,715; 17,536 |
-| `bulk_upload` | 7.85; 8.12; 7.98 | 6.84; 7.69; 7.65 | 6.81; 7.51; 7.6 | 6.26; 7.4; 7.7 |
+| `bulk_upload` | 7.85; 8.12; 7.98; 7.75; 7.8; 7.91 | 6.84; 7.69; 7.65; 7.69; 7.7; 7.95 | 6.81; 7.51; 7.6; 8.79; 8.16; 8.09 | 6.26; 7.4; 7.7; 7.41; 7.38; 7.7 |
 | `bulk_download` | 5.56; 7.13; 7.57 | 5.67; 6.39; 6.84 | 5.76; 6.51; 6.8 | 5.73; 5.48; 5.96 |
 | `memory` | 17.7; 17.1; 17.3 | 38.3; 38.3; 38.3 | 12.5; 11.9; 12.4 | 38.4; 38.3; 38.3 |
 | `memory_kernel_part` | 3.84; 3.84; 3.84 | 7.67; 7.67; 7.67 | 3.84; 3.84; 3.84 | 7.67; 7.67; 7.67 |
@@ -80,24 +82,24 @@ The mixes and `memory_ssl30`, which is `memory` beside the system's OpenSSL 3.0,
 | `scaling_rate_1` | 29,605; 41,423; 41,026 | 17,241; 17,915; 19,738 | 36,262; 44,306; 33,342 | 14,228; 15,374; 13,907 |
 | `scaling_rate_8` | 217,630; 235,573; 256,791 | 119,841; 123,046; 137,294 | 251,577; 232,662; 253,157 | 105,354; 125,994; 134,253 |
 | `scaling` | 7.35; 5.69; 6.26 | 6.95; 6.87; 6.96 | 6.94; 5.25; 7.59 | 7.4; 8.2; 9.65 |
-| `connect_upload` | 3.92; 4.31; 4.64 | 4.22; 5.17; 6.15 | 3.55; 4.71; 4.05 | 4.56; 4.79; 4.74 |
-| `connect_download` | 6.36; 6.11; 7.28 | 3.06; 5.51; 6.06 | 2.79; 5.79; 5.37 | 4.1; 4.31; 4.86 |
+| `connect_upload` | 3.92; 4.31; 4.64; 4.26; 4.57; 4.46 | 4.22; 5.17; 6.15; 5.06; 5.16; 5.68 | 3.55; 4.71; 4.05; 3.85; 4.09; 4.3 | 4.56; 4.79; 4.74; 5.21; 5.35; 5.02 |
+| `connect_download` | 6.36; 6.11; 7.28; 6.52; 6.21; 6.66 | 3.06; 5.51; 6.06; 5.34; 5.59; 5.98 | 2.79; 5.79; 5.37; 6.17; 6.05; 6.37 | 4.1; 4.31; 4.86; 5.39; 5.91; 6.44 |
 | `forward_upload` | 5.28; 6.65; 7.12 | 7.72; 8.76; 8.77 | 5.82; 5.21; 5.67 | 5.01; 7; 6.51 |
 | `forward_download` | 5.91; 6.85; 6.54 | 3.57; 4.82; 5.79 | 4.22; 6.26; 6 | 4.09; 4.15; 5.25 |
 | `scp` | 2.22; 2.4; 2.3 | 1.44; 1.98; 2.18 | 0.906; 1.84; 2.33 | 1.13; 1.67; 2.2 |
 | `keystroke_p99` | 5.09; 1.65; 1.68 | 33.5; 14.8; 13.4 | 4.98; 2.86; 1.53 | 19.7; 16.6; 16.6 |
 | `keystroke_bulk` | 4.92; 5.31; 6.61 | 1.37; 1.46; 1.75 | 4.6; 5.71; 6.4 | 1.16; 1.37; 1.59 |
-| `connect_start_p50` | 14.6; 14.5; 11.4 | 12.4; 11.9; 10.1 | 16.4; 17.4; 15.6 | 12.1; 12.1; 12.2 |
+| `connect_start_p50` | 14.6; 14.5; 11.4; 12.5; 12; 10.4 | 12.4; 11.9; 10.1; 11.2; 11.4; 9.33 | 16.4; 17.4; 15.6; 15.1; 14.3; 13.5 | 12.1; 12.1; 12.2; 10.5; 10.5; 10.1 |
 | `published_round_trips` | 30,798; 47,061; 49,969 | 14,882; 23,744; 24,756 | 41,642; 36,964; 47,005 | 17,648; 20,102; 22,570 |
-| `published_bulk_upload` | 10.1; 10.5; 10.4 | 16.9; 16.5; 16.8 | 6.91; 8.59; 9.3 | 12.5; 14.3; 16 |
+| `published_bulk_upload` | 10.1; 10.5; 10.4; 9.84; 10.4; 11 | 16.9; 16.5; 16.8; 12.8; 15.4; 16 | 6.91; 8.59; 9.3; 9.62; 9.26; 9.54 | 12.5; 14.3; 16; 15.7; 16; 16.2 |
 | `published_bulk_download` | 9.82; 9.82; 9.88 | 13.2; 15.5; 14.8 | 7.12; 9.67; 9.78 | 11.9; 12.9; 18.1 |
 | `published_connections` | 5,947; 6,664; 6,640 | 5,051; 7,911; 7,690 | 4,723; 4,970; 6,337 | 5,378; 5,088; 8,089 |
 | `session_mix` | 37.3; 33.5; 37.7 | 34; 35.9; 40.6 | 33.96; 36.18; 34.99 | 40.11; 40.89; 39.14 |
 | `session_mix_total` | 309; 282.6; 306.5 | 232.3; 242.2; 264 | 289.8; 302.2; 293.9 | 254.9; 263.5; 254.9 |
 | `session_mix_p99` | 3.77; 3.23; 3.09 | 1.23; 1.54; 1.76 | 2.75; 2.9; 2.84 | 1.57; 9.21; 1.63 |
-| `published_session_mix` | 29.2; 31; 31.4 | 25; 25.5; 26.4 | 35.7; 35.85; 33.96 | 25.9; 26.46; 26.99 |
-| `published_session_mix_total` | 262.2; 263.7; 270 | 212; 212.7; 218 | 295.1; 305.2; 279.8 | 219.4; 220.6; 229.7 |
-| `published_session_mix_p99` | 2.42; 2.46; 2.46 | 0.78; 0.83; 0.78 | 2.58; 2.54; 2.48 | 0.83; 0.82; 0.82 |
+| `published_session_mix` | 29.2; 31; 31.4; 34.3; 29.7; 33.4 | 25; 25.5; 26.4; 30.2; 26.7; 24.5 | 35.7; 35.85; 33.96; 32.9; 34.7; 33.6 | 25.9; 26.46; 26.99; 26.3; 28.4; 26.4 |
+| `published_session_mix_total` | 262.2; 263.7; 270; 296.1; 257.2; 280.2 | 212; 212.7; 218; 243.6; 224.3; 219.9 | 295.1; 305.2; 279.8; 277.9; 289.1; 273.4 | 219.4; 220.6; 229.7; 218.6; 236.2; 222.9 |
+| `published_session_mix_p99` | 2.42; 2.46; 2.46; 2.65; 2.44; 2.44 | 0.78; 0.83; 0.78; 0.84; 0.79; 0.78 | 2.58; 2.54; 2.48; 2.44; 2.44; 2.41 | 0.83; 0.82; 0.82; 0.81; 0.82; 0.79 |
 | `memory_ssl30` | 17.58; 17.38; 17.02 | 24.94; 24.93; 24.95 | 12.05; 12.47; 12.16 | 24.93; 24.94; 24.93 |
 
 The benchmark has no direct TCP connection at 80 ms. The published upload's goal, 90% of one, is judged against HAProxy's spliced connection.
