@@ -4,7 +4,7 @@
 
 **Symptom.** Single runs of `failures.yaml` and `failures-published.yaml` had thousands of silent hangs, and stalls of 4 to 5 s.
 
-**Measured.** [Twelve runs](../../docs/performance.md#failures-under-load) on otherwise idle machines used 26 to 28 of 32 cores on average. The three that broke a promise were the first on their machine, or the second, and had the longest waits of virtual CPUs for physical ones. No run had a lost session, a wrong byte or a leak. In the one that failed with the fixes, the latest reset came after 5.13 s, while the clients' generator was up to 2.5 s late.
+**Measured.** [Twelve runs](../performance-runs.md#failures-under-load) on otherwise idle machines used 26 to 28 of 32 cores on average. The three that broke a promise were the first on their machine, or the second, and had the longest waits of virtual CPUs for physical ones. No run had a lost session, a wrong byte or a leak. In the one that failed with the fixes, the latest reset came after 5.13 s, while the clients' generator was up to 2.5 s late.
 
 That fits a lack of CPU time, but no session was traced.
 
