@@ -56,6 +56,8 @@ const (
 	silentEndLimit = 2 * time.Minute
 	// deliveryAllowance is for a message that was sent before a fault and is processed after it.
 	deliveryAllowance = 500 * time.Millisecond
+	// verdictExchange is an observer's tick, its interval between queries and its last request to the suspect.
+	verdictExchange = (50 + 250 + 200) * time.Millisecond
 )
 
 var (
@@ -355,11 +357,11 @@ func (c *checker) checkResets(s sessionRecord, loss faultRecord, clientRule stri
 }
 
 // findQuorumSilence returns the first time from lossTime on after which a quorum without gateway has
-// run for verdictSilence. That is lossTime itself unless hosts fail in the same seconds.
+// run for verdictSilence and verdictExchange. That is lossTime itself unless hosts fail in the same seconds.
 func (c *checker) findQuorumSilence(gateway string, lossTime time.Time) time.Time {
 	interruptions := slices.Concat(hostOutages, controlOutages, []string{controlKill, controlFreeze, controlPlaneFreeze})
 	for start := lossTime; ; start = start.Add(50 * time.Millisecond) {
-		faults := c.findFaults("", span{start, start.Add(verdictSilence)}, interruptions...)
+		faults := c.findFaults("", span{start, start.Add(verdictSilence + verdictExchange)}, interruptions...)
 		var running, absent []string
 		for _, node := range c.Nodes {
 			if node == gateway || slices.ContainsFunc(faults, func(fault faultRecord) bool { return fault.interrupts(node) }) {
