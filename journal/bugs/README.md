@@ -173,6 +173,7 @@
 | [published-small-writes-stall.md](published-small-writes-stall.md) | A published client's small writes stalled after a migration |
 | [published-upload-lost-after-close.md](published-upload-lost-after-close.md) | A published client's upload was discarded after its close |
 | [quorum-ends-before-the-verdict.md](quorum-ends-before-the-verdict.md) | The promises' check expected a verdict from a quorum that had ended |
+| [ramp-up-on-saturated-cores.md](ramp-up-on-saturated-cores.md) | A workload's ramp-up did not end in time on saturated cores |
 | [reboot-check-treated-as-mutation.md](reboot-check-treated-as-mutation.md) | A lost broker ended `host wait-reboot-safe` |
 | [reboot-safe-without-libvirt.md](reboot-safe-without-libvirt.md) | A host with a running domain was "safe to reboot" |
 | [reboot-waits-for-suspended-vm.md](reboot-waits-for-suspended-vm.md) | `wait-reboot-safe` waited for a suspended VM that had left |
