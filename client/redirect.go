@@ -62,11 +62,14 @@ type preparation struct {
 
 // handlePrepare starts to connect to the successor, and answers Ready once that has succeeded. Until then, Unready keeps the session where it is.
 func (c *connection) handlePrepare(payload []byte) error {
+	conn := c.session
+	sendUnready := func() { c.queueFrames(frame.AppendHeader(nil, frame.TypeUnready, 0)) }
 	successor, err := decodeRedirect(payload)
 	if err != nil {
-		return err
+		conn.monitor.options.Logger.Debug("cannot use the gateway's Prepare frame", "session", conn.info.SessionID, "error", err)
+		sendUnready()
+		return nil
 	}
-	conn := c.session
 	ctx, cancel := context.WithCancel(context.Background())
 	prepared := &preparation{
 		incarnation: successor.incarnation, cancel: cancel, expiry: time.AfterFunc(preparationLifetime, cancel),
@@ -80,7 +83,7 @@ func (c *connection) handlePrepare(payload []byte) error {
 	go func() {
 		defer close(prepared.result)
 		defer cancel()
-		unready := time.AfterFunc(unreadyDelay, func() { c.queueFrames(frame.AppendHeader(nil, frame.TypeUnready, 0)) })
+		unready := time.AfterFunc(unreadyDelay, sendUnready)
 		next := prepared.connectSuccessor(ctx, conn, successor)
 		if next == nil {
 			return
@@ -154,9 +157,6 @@ func (conn *Conn) takeConnection(ctx context.Context, gateway *holder, waitForHa
 // handleRedirect makes the successor the session's holder. From then on, only its verdict concerns the session.
 func (c *connection) handleRedirect(payload []byte) error {
 	successor, err := decodeRedirect(payload)
-	if err != nil {
-		return err
-	}
 	conn := c.session
 	conn.mutex.Lock()
 	if !conn.canReattach {
@@ -167,8 +167,14 @@ func (c *connection) handleRedirect(payload []byte) error {
 		conn.mutex.Unlock()
 		return nil // The answer to the next Attach frame is more recent.
 	}
-	if successor.term <= conn.holder.Load().term {
-		// The transfer to this gateway was abandoned, and its tombstone is from an earlier one.
+	if err != nil && c.state != stateAttaching {
+		conn.mutex.Unlock()
+		// The receiving goroutine then finds the connection reset, and the session asks again.
+		c.transport.Close()
+		return nil
+	}
+	if err != nil || successor.term <= conn.holder.Load().term {
+		// The gateway cannot name the holder. Or the transfer to it was abandoned, and its tombstone is from an earlier one.
 		c.recordFailoverRefusal(nil)
 		conn.mutex.Unlock()
 		return c.abandonAttach(c.getPeerIncarnation())

@@ -49,6 +49,27 @@ func TestPreparedConnectionCarriesTheAttach(t *testing.T) {
 	})
 }
 
+func TestPrepareWithoutANameKeepsTheSession(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 2)
+		fleet.leg.sendMessage(frame.TypePrepare, &ovgatev1.Redirect{Incarnation: fleet.gateways[1].incarnation, Term: 2})
+		fleet.leg.waitForFrame(frame.TypeUnready)
+		fleet.gateways[0].requireDownload(fleet.leg)
+	})
+}
+
+func TestRedirectWithoutANameStartsASearch(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 2)
+		redirect := &ovgatev1.Redirect{Incarnation: fleet.gateways[1].incarnation, Term: 2}
+		fleet.gateways[1].trace.Store(frame.TraceHeld)
+		fleet.leg.sendMessage(frame.TypeRedirect, redirect)
+		tombstone, _ := fleet.gateways[0].acceptAttach()
+		tombstone.sendMessage(frame.TypeRedirect, redirect)
+		fleet.gateways[1].adoptSession()
+	})
+}
+
 func TestOnlyTheNewHoldersVerdictEndsASession(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		fleet := newFakeFleet(t, 3)

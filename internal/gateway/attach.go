@@ -35,6 +35,10 @@ func (inc *incarnation) attachSession(conn *clientleg.Conn, client netip.AddrPor
 		inc.failOverSession(conn, client, attach)
 		return
 	}
+	if found.Presence == loop.PresenceMoved && found.Redirect.Gateway == "" {
+		// A client cannot follow that frame. After a denial it searches the other gateways.
+		found = loop.FoundSession{}
+	}
 	countResult := func(result string) { inc.metrics.reattachments.WithLabelValues(result).Inc() }
 	switch found.Presence {
 	case loop.PresenceHeld:

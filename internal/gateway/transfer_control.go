@@ -131,6 +131,7 @@ func (inc *incarnation) queryCapacity(gateway model.IncarnationID) {
 
 // startTransfers reports whether more may be possible soon. Otherwise each call visits every session that stays.
 func (inc *incarnation) startTransfers() (hasMore bool) {
+	inc.planner.removeCandidates(inc.HasVerdict)
 	for _, eventLoop := range inc.loops {
 		remainingCount := (transferBatchSize + len(inc.loops) - 1) / len(inc.loops)
 		eventLoop.StartTransfers(func(host string) (model.IncarnationID, bool) {

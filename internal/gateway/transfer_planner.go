@@ -127,6 +127,13 @@ func (planner *transferPlanner) applyCapacity(gateway model.IncarnationID, capac
 	planner.candidates[gateway] = &candidate{int(capacity.GetFreeSessionCount()), slices.Sorted(slices.Values(capacity.GetSilentHosts())), now}
 }
 
+// removeCandidates forgets the capacity of each gateway for which hasEnded reports true.
+func (planner *transferPlanner) removeCandidates(hasEnded func(model.IncarnationID) bool) {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	maps.DeleteFunc(planner.candidates, func(gateway model.IncarnationID, _ *candidate) bool { return hasEnded(gateway) })
+}
+
 // selectSuccessor is a loop.SelectSuccessor for a gateway whose gate counts sessionCount.
 func (planner *transferPlanner) selectSuccessor(host string, sessionCount int, now time.Duration) (successor model.IncarnationID, isLast bool) {
 	planner.mutex.Lock()

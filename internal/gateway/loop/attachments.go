@@ -37,7 +37,7 @@ type FoundSession struct {
 	Presence Presence
 	// Key verifies the session's Attach frames. It is nil for PresenceUnknown.
 	Key *[ed25519.PublicKeySize]byte
-	// Redirect is set for PresenceMoved, and Failure for PresenceEnded.
+	// Redirect is set for PresenceMoved, and Failure for PresenceEnded. Redirect has no name if the holder was no peer.
 	Redirect *ovgatev1.Redirect
 	Failure  *ovgatev1.Failure
 	// Changed is closed at the end of PresenceInTransfer.
@@ -103,13 +103,14 @@ func (all *Attachments) removeStored(s *relay, isHeld bool) {
 	}
 }
 
-// setMoved takes a nil redirect at the end of a tombstone.
+// setMoved takes a nil redirect at the end of a tombstone. A redirect without a name does not replace one with
+// a name: that earlier holder redirects the client in turn, or its verdict starts the client's search.
 func (all *Attachments) setMoved(h *holding, redirect *ovgatev1.Redirect) {
 	all.mutex.Lock()
 	defer all.mutex.Unlock()
 	if id := uint64(h.key.Session); redirect == nil || h.attachKey == nil {
 		delete(all.moved, id)
-	} else {
+	} else if redirect.Gateway != "" || all.moved[id].redirect.GetGateway() == "" {
 		delete(all.sessions, id)
 		all.moved[id] = movedSession{h.attachKey, redirect}
 	}

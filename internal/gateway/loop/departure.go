@@ -56,6 +56,8 @@ const (
 type transit struct {
 	phase transitPhase
 	peer  model.IncarnationID
+	// description is that of peer at the start, since peer may have a verdict at the commit. It is nil if local is set.
+	description *ovgatev1.Redirect
 	// local is nil unless the client's socket moves too.
 	local LocalSuccessor
 	// deadline ends the wait for the client in phasePreparing and phaseLeaving.
@@ -126,8 +128,12 @@ func (s *relay) canTransfer() bool {
 }
 
 func (s *relay) prepareTransfer(successor model.IncarnationID) {
-	all := s.loop.transfers
-	s.transit = &transit{peer: successor, deadline: s.loop.now + prepareTimeout}
+	redirect := s.loop.transfers.DescribeGateway(successor)
+	s.transit = &transit{peer: successor, description: redirect, deadline: s.loop.now + prepareTimeout}
+	if redirect.Gateway == "" {
+		s.cancelTransfer() // The successor has ended since its selection.
+		return
+	}
 	if s.holding != nil && s.holding.retryDelay > 0 {
 		// The last successor may have lacked the memory. The client's Release frame precedes its Ready frame.
 		s.machine.ReturnUnusedWindows(s.loop.now)
@@ -136,7 +142,6 @@ func (s *relay) prepareTransfer(successor model.IncarnationID) {
 		s.OnClientReady(successor)
 		return
 	}
-	redirect := all.DescribeGateway(successor)
 	redirect.Term = uint32(model.FirstTerm) + s.getTransferCount() + 1
 	s.sendRedirect(frame.TypePrepare, redirect)
 	s.ScheduleTimer(s.transit.deadline)
@@ -345,7 +350,7 @@ func (s *relay) leaveGateway() {
 	h.releaseLeg()
 	s.machine.Vacate()
 	s.releaseSubscriber()
-	s.sendRedirect(frame.TypeRedirect, loop.transfers.recordSuccessor(h))
+	s.sendRedirect(frame.TypeRedirect, loop.transfers.recordSuccessor(h, t.description))
 	s.ScheduleTimer(t.deadline)
 	loop.transfers.ReportTransfer(TransferCommitted, t.peer, s.summary, nil)
 }

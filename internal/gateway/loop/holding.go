@@ -194,7 +194,7 @@ func (all *transfers) HandleEvent(key transfer.Key, event transfer.Event) {
 		// The aborted leg needs a grant to reset the guest at its return. expireClosedLegs bounds that wait.
 		all.table.Reclaim(key)
 	case transfer.EventFollowed:
-		all.recordSuccessor(h)
+		all.recordSuccessor(h, nil)
 	case transfer.EventOrphaned:
 		all.resetOrphan(h)
 	case transfer.EventResetCanceled:
@@ -215,10 +215,12 @@ func (all *transfers) abandonConnection(h *holding, failure *ovgatev1.Failure) {
 	h.releaseLeg()
 }
 
-// recordSuccessor returns the answer to the client's further Attach frames.
-func (all *transfers) recordSuccessor(h *holding) *ovgatev1.Redirect {
+// recordSuccessor returns the answer to the client's further Attach frames. redirect is nil, or describes the holder.
+func (all *transfers) recordSuccessor(h *holding, redirect *ovgatev1.Redirect) *ovgatev1.Redirect {
 	holder, term := all.table.GetHolder(h.key)
-	redirect := all.DescribeGateway(holder)
+	if redirect == nil {
+		redirect = all.DescribeGateway(holder)
+	}
 	redirect.Term = uint32(term)
 	all.loop.config.Attachments.setMoved(h, redirect)
 	return redirect

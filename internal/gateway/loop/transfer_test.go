@@ -35,6 +35,7 @@ type testFleet struct {
 	addressCount int
 	lacksFencing bool
 	hasVerdict   bool
+	lacksPeers   bool
 }
 
 func (fleet *testFleet) SendToGateway(_ model.IncarnationID, message *ovgatev1.TransferMessage) {
@@ -52,8 +53,11 @@ func (fleet *testFleet) LacksFencing(string) bool             { return fleet.lac
 func (fleet *testFleet) HasVerdict(model.IncarnationID) bool  { return fleet.hasVerdict }
 func (fleet *testFleet) CountAddress(_ netip.Addr, delta int) { fleet.addressCount += delta }
 func (*testFleet) ListAdopters() []model.IncarnationID        { return nil }
-func (*testFleet) DescribeGateway(model.IncarnationID) *ovgatev1.Redirect {
-	return &ovgatev1.Redirect{}
+func (fleet *testFleet) DescribeGateway(gateway model.IncarnationID) *ovgatev1.Redirect {
+	if fleet.lacksPeers {
+		return &ovgatev1.Redirect{Incarnation: uint64(gateway)}
+	}
+	return &ovgatev1.Redirect{Incarnation: uint64(gateway), Gateway: "successor", Endpoint: "192.0.2.2:1"}
 }
 func (*testFleet) AdmitTransfer(*Request) error  { return nil }
 func (*testFleet) ReportHandshake(time.Duration) {}
@@ -265,6 +269,35 @@ func TestTombstoneKeepsThePortAndResetsAnOrphan(t *testing.T) {
 	if _, isFree := loop.allocateConnection(loop.key.VM, loop.key.GuestPort); !isFree || loop.fleet.addressCount != 0 {
 		t.Errorf("isFree is %t and %d records remain after the guest's RST, expected true and 0", isFree, loop.fleet.addressCount)
 	}
+}
+
+func TestTransferToAnEndedSuccessorIsCanceled(t *testing.T) {
+	loop := newTransferLoop(t)
+	loop.attachKey, loop.fleet.lacksPeers = new([ed25519.PublicKeySize]byte), true
+	s, _ := loop.startSession(t)
+	loop.answerPackets()
+	if s.prepareTransfer(otherGateway); s.transit != nil || !slices.Equal(loop.fleet.results, []TransferResult{TransferCanceled}) {
+		t.Errorf("transit is %+v and the results are %v, expected nil and a cancellation", s.transit, loop.fleet.results)
+	}
+}
+
+func TestTombstoneKeepsTheLastNamedHolder(t *testing.T) {
+	loop, _, _ := freezeSession(t)
+	loop.fleet.lacksPeers = true
+	requireNamedHolder := func(event string) {
+		t.Helper()
+		redirect := loop.config.Attachments.Find(uint64(loop.key.Session)).Redirect
+		if redirect.GetGateway() != "successor" || redirect.Incarnation != uint64(otherGateway) || redirect.Term != 2 {
+			t.Errorf("the Redirect frame is %v after %s, expected the successor at term 2", redirect, event)
+		}
+	}
+	loop.receiveStep(transfer.KindStored)
+	requireNamedHolder("the commit")
+	loop.transfers.handleStep(otherGateway, transfer.Message{Kind: transfer.KindMoved, Key: loop.key, Attempt: loop.store.Attempt, Holder: otherGateway + 1, Term: 3})
+	if holder, _ := loop.transfers.table.GetHolder(loop.key); holder != otherGateway+1 {
+		t.Fatalf("the tombstone follows %s, expected %s", holder, otherGateway+1)
+	}
+	requireNamedHolder("a transfer to an unknown gateway")
 }
 
 func TestSuccessorSendsOnlyAfterTheCommitAndTheGrant(t *testing.T) {
