@@ -31,7 +31,7 @@ import (
 //  3. Its event loop stores the resulting snapshot, as for a transfer.
 //  4. The agent grants the session. The loop adopts it, and the client attaches as to any holder.
 const (
-	// recoveryTimeout limits steps 1 and 2. The client then tries any gateway again.
+	// recoveryTimeout limits the wait for the verdict, and the time without progress in step 2. The client then tries any gateway again.
 	recoveryTimeout = 8 * time.Second
 	// commitTimeout limits step 4, which outlasts the client's connection and a pause of the VM.
 	commitTimeout = model.FailoverTimeout
@@ -207,11 +207,11 @@ func (inc *incarnation) recoverSession(conn *clientleg.Conn, client netip.AddrPo
 	if !admission.Release(conn.Conn) {
 		return errFull
 	}
-	if err := conn.SetDeadline(time.Now().Add(recoveryTimeout + commitTimeout)); err != nil {
+	if err := conn.SetDeadline(time.Now().Add(recoveryTimeout + maxVerdictAge + commitTimeout)); err != nil {
 		return err
 	}
 	// An incarnation that has ended must release the client, whose time for the failover is running.
-	ctx, cancel := context.WithTimeout(inc.streams.ctx, recoveryTimeout)
+	ctx, cancel := context.WithCancel(inc.streams.ctx)
 	defer cancel()
 	writer := startDeferrals(conn, cancel)
 	defer writer.stopDeferrals()
@@ -219,7 +219,9 @@ func (inc *incarnation) recoverSession(conn *clientleg.Conn, client netip.AddrPo
 	if err := inc.waitForVerdict(ctx, model.IncarnationID(attach.Failover.LostHolder)); err != nil {
 		return err
 	}
-	if err := inc.readRecord(ctx, plan, location); err != nil {
+	exchange := inc.openAgentExchange(location)
+	defer exchange.closeExchange()
+	if err := exchange.readRecord(ctx, plan); err != nil {
 		return err
 	}
 	start, end, err := plan.PlanResend()
@@ -241,7 +243,7 @@ func (inc *incarnation) recoverSession(conn *clientleg.Conn, client netip.AddrPo
 	if err != nil {
 		return err
 	}
-	outcome, err := inc.commitRecovery(plan, location, term)
+	outcome, err := exchange.commitRecovery(inc.streams.ctx, plan, term)
 	owner.DecideRecovered(plan.Key, outcome)
 	return err
 }
@@ -286,6 +288,8 @@ func (writer *deferringWriter) stopDeferrals() {
 
 // waitForVerdict spares the agents a query for each session until they can answer. lost may be zero.
 func (inc *incarnation) waitForVerdict(ctx context.Context, lost model.IncarnationID) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
 	for {
 		nextVerdict := inc.recoveries.watchVerdicts()
 		if lost == 0 || inc.HasVerdict(lost) {

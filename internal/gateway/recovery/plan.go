@@ -29,6 +29,8 @@ const (
 	// keepaliveDelay is the shortest that a connection uses.
 	keepaliveDelay = 20 * time.Second
 	maxOffset      = 1 << 62
+	// maxDownloadSize is the client's largest credit, and the gateway's largest window beyond it.
+	maxDownloadSize = frame.MaxWindow + tcp.MaxWindow
 )
 
 var _ [frame.FailoverTailSize - tcp.AcknowledgedTailSize]struct{}
