@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// prepareTimeout bounds the wait for the client's Ready frame.
+	// prepareTimeout bounds the wait for the client's Ready frame, from the last progress that prepareWait has seen.
 	prepareTimeout = 2 * time.Second
 	// unreadyExtension adds to that after an Unready frame. The client gives up its handshake within the sum.
 	unreadyExtension = 2 * time.Second
@@ -62,6 +62,7 @@ type transit struct {
 	local LocalSuccessor
 	// deadline ends the wait for the client in phasePreparing and phaseLeaving.
 	deadline time.Duration
+	wait     prepareWait
 	// isUnready is set by the client's Unready frame. Only a client that does not answer is moved without Ready.
 	isUnready bool
 	// client is the session's leg in phaseFrozen, where a closed one takes its place.
@@ -129,7 +130,8 @@ func (s *relay) canTransfer() bool {
 
 func (s *relay) prepareTransfer(successor model.IncarnationID) {
 	redirect := s.loop.transfers.DescribeGateway(successor)
-	s.transit = &transit{peer: successor, description: redirect, deadline: s.loop.now + prepareTimeout}
+	now := s.loop.now
+	s.transit = &transit{peer: successor, description: redirect, deadline: now + prepareTimeout, wait: prepareWait{startedAt: now, deliveredAt: now}}
 	if redirect.Gateway == "" {
 		s.cancelTransfer() // The successor has ended since its selection.
 		return
@@ -144,7 +146,7 @@ func (s *relay) prepareTransfer(successor model.IncarnationID) {
 	}
 	redirect.Term = uint32(model.FirstTerm) + s.getTransferCount() + 1
 	s.sendRedirect(frame.TypePrepare, redirect)
-	s.ScheduleTimer(s.transit.deadline)
+	s.ScheduleTimer(now + prepareSampleInterval)
 }
 
 func (s *relay) getTransferCount() uint32 {
@@ -167,7 +169,7 @@ func (s *relay) OnClientReady(successor model.IncarnationID) {
 		s.loop.transfers.ready = append(s.loop.transfers.ready, s)
 		// A client that has no connection, or does not acknowledge the frame, says nothing about the load.
 		if info, err := unix.GetsockoptTCPInfo(s.client.Descriptor(), unix.SOL_TCP, unix.TCP_INFO); err == nil && info.Retransmits == 0 {
-			s.loop.transfers.ReportHandshake(s.loop.now - (t.deadline - prepareTimeout) - prepareRoundTripCount*time.Duration(info.Min_rtt)*time.Microsecond)
+			s.loop.transfers.ReportHandshake(s.loop.now - t.wait.deliveredAt - prepareRoundTripCount*time.Duration(info.Min_rtt)*time.Microsecond)
 		}
 	}
 }
@@ -181,18 +183,11 @@ func (s *relay) OnClientUnready() {
 // runTransitTimer ends the waits for the client.
 func (s *relay) runTransitTimer() {
 	switch t := s.transit; {
-	case t.phase != phasePreparing && t.phase != phaseLeaving:
+	case t.phase == phasePreparing:
+		s.checkPreparation()
+	case t.phase != phaseLeaving:
 	case s.loop.now < t.deadline:
 		s.ScheduleTimer(t.deadline)
-	case t.phase == phasePreparing && !t.isUnready:
-		s.OnClientReady(t.peer)
-	case t.phase == phasePreparing && s.loop.now < t.deadline+unreadyExtension:
-		s.ScheduleTimer(t.deadline + unreadyExtension)
-	case t.phase == phasePreparing:
-		if s.canTransfer() {
-			s.loop.transfers.holdSession(s).delayRetry(s.loop.now)
-		}
-		s.cancelTransfer()
 	default:
 		s.client.Close()
 		s.finishLeaving()
