@@ -127,6 +127,8 @@ func (next *successor) runReplacement(ctx context.Context, listeners *sockets, r
 		refuseSuccessor(next.channel, err)
 		return err
 	}
+	inc.mesh.SetSibling(next.id)
+	defer inc.mesh.SetSibling(0)
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer next.close()

@@ -125,6 +125,8 @@ func (inc *incarnation) replacePredecessor(ctx, drainContext context.Context, li
 	previous := inc.predecessor
 	previous.closeDescriptors()
 	defer inc.expectedIDs.Store(nil)
+	inc.mesh.SetSibling(previous.getIncarnation())
+	defer inc.mesh.SetSibling(0)
 	context.AfterFunc(ctx, func() { previous.channel.Close() })
 	attemptContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

@@ -81,6 +81,8 @@ type Mesh struct {
 	storedAddresses atomic.Uint64
 	linkHealth      atomic.Pointer[ovgatev1.LinkHealth]
 	transferCount   atomic.Uint64
+	// sibling is the argument of SetSibling.
+	sibling atomic.Uint64
 	// transferAnnouncements limits the heartbeats of CountTransfer.
 	transferAnnouncements rate.Sometimes
 

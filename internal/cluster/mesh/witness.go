@@ -53,14 +53,25 @@ func (mesh *Mesh) AnswerStreamQuery(input []byte, source net.Addr) []byte {
 	return frame.EncodeStreamAnswer(encodeVerdictAnswer(answer))
 }
 
+// SetSibling names the other process of a running upgrade in place, or takes zero. If both have one client port, either may get
+// a client's query, and the successor attaches the sessions of both. So each answers in the other's name while it hears
+// that one: a client takes any other witness at its gateway's endpoint for proof that the gateway has ended.
+func (mesh *Mesh) SetSibling(id model.IncarnationID) { mesh.sibling.Store(uint64(id)) }
+
 func (mesh *Mesh) buildVerdictAnswer(subject model.IncarnationID) *ovgatev1.VerdictAnswer {
+	witness := mesh.identity.Incarnation
+	if uint64(subject) == mesh.sibling.Load() {
+		if peer := mesh.GetPeer(subject); mesh.IsHeard(peer) && peer.Registration.ClientEndpoint == mesh.self.ClientEndpoint {
+			witness = subject
+		}
+	}
 	mesh.mutex.RLock()
 	silence := mesh.monitor.GetSilence(subject, mesh.getTime())
 	mesh.mutex.RUnlock()
 	return &ovgatev1.VerdictAnswer{
 		Incarnation: uint64(subject),
 		Verdict:     mesh.GetVerdict(subject),
-		Witness:     uint64(mesh.identity.Incarnation),
+		Witness:     uint64(witness),
 		SilenceMs:   uint32(silence.Milliseconds()),
 	}
 }
