@@ -116,7 +116,7 @@ func (v *hypervisor) defineDomainWithInterface(t *testing.T, interfaceXML string
 	image := v.site.image
 	// libvirt would give QEMU every processor, whatever the affinity of the test.
 	_, affinity, _ := strings.Cut(string(readFile(t, "/proc/self/status")), "Cpus_allowed_list:")
-	replacer := strings.NewReplacer("$CPUS", strings.Fields(affinity)[0],
+	replacer := strings.NewReplacer("$CPUS", strings.Fields(affinity)[0], "$CONSOLE", filepath.Join(v.site.directory, "domain-console.log"),
 		"$UUID", domainUUID, "$KERNEL", image.kernel, "$INITRAMFS", image.initramfs, "$INTERFACE", interfaceXML)
 	v.runVirsh(t, "define", v.writeXML(t, replacer.Replace(domainTemplate)))
 }
