@@ -25,8 +25,7 @@ sessions:
   concurrent_count: 1000000
   load_balancer_pool_size: 4
   close_modes: {client_fin: 0.5, guest_fin: 0.25, half_close: 0.15, client_reset: 0.1}
-  # Two brokers at 45,000 packets a second each admit about 7,000 sessions a second, so the clients return over 90 s.
-  reconnect: {immediate_fraction: 0.01, initial_backoff_ms: 90000, max_backoff_ms: 90000}
+  reconnect: {immediate_fraction: 0.8, initial_backoff_ms: 100, max_backoff_ms: 3000}
   kinds:
   - name: shell_idle
     session_count: 419400
@@ -188,6 +187,7 @@ expected:
   vm_loss_reset_max_ms: 20000
   pause_delay_max_ms: 250
   bulk_catch_up_max_ms: 3000
+  reconnect_max_ms: 3000
   gateway_memory_per_session_max_kib: 32
   phases:
   - {phase: baseline, refusal_fraction_max: 0.001}
