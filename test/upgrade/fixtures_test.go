@@ -25,10 +25,10 @@ const (
 	namespaceVariable = "OVGATE_TEST_IN_NAMESPACE"
 )
 
-var releases = []string{firstRelease, "4926c63", "19bcf43"}
+var releases = []string{firstRelease, "4926c63", "19bcf43", "f6d57deb"}
 
 // liveFields come from running nodes, and not from the store.
-var liveFields = []string{"gateway_count", "disowned"}
+var liveFields = []string{"gateway_count", "disowned", "unserved_reason"}
 
 // fixture is an extracted archive. Its commands run in directory.
 type fixture struct {

@@ -43,6 +43,7 @@ ip link set vnet0 up
 ovgated host attach "$(ovgate vm list -o json | jq -r '.[] | select(.name == "app").id')" --api-socket agent.sock \
   --vni 5001 --address 10.1.0.5 --pid "$qemu_pid" --qmp "$PWD/qmp.sock" --tap vnet0 --mac 52:54:00:12:34:56
 sleep 3
+timeout 60 sh -c 'until ovgate vm list -o json | jq -e ".[] | select(.name == \"app\").state == \"running\"" >/dev/null; do sleep 1; done'
 
 for kind in tenant overlay vm token service host lease; do
   ovgate "$kind" list -o json >"$fixture/listings/$kind.json"
