@@ -26,6 +26,8 @@ type checker struct {
 
 	caseCounts map[string]int
 	violations map[string][]string
+	// movedDeadlines describes the losses whose reset deadlines wait for a quorum.
+	movedDeadlines map[string]bool
 	// longestStall is the longest interval that ruleStall has counted, and longestStallSession its session's ID.
 	longestStall        span
 	longestStallSession uint64
@@ -35,6 +37,7 @@ func checkHistory(h *history) *checker {
 	c := &checker{
 		history: h, pauses: map[string][]span{}, residences: map[string][]residenceRecord{}, removals: map[string]span{},
 		guests: map[uint64]guestRecord{}, guestStalls: map[uint64]string{}, caseCounts: map[string]int{}, violations: map[string][]string{},
+		movedDeadlines: map[string]bool{},
 	}
 	c.transfers = indexTransfers(h.Transfers)
 	for _, pause := range h.Pauses {
@@ -97,6 +100,9 @@ func (c *checker) report(t *testing.T, requiredRules ...string) {
 		c.countSessions(func(s sessionRecord) bool { return s.HasSkippedBroker }), c.countSessions(func(s sessionRecord) bool { return s.HasDatagrams }))
 	t.Logf("the longest stall lasted %s, %s, in session %d", c.longestStall.getDuration().Round(time.Millisecond), c.longestStall, c.longestStallSession)
 	t.Logf("timers were up to %s late; by over %s during %v", c.MaxSchedulingDelay.Round(time.Millisecond), minStall, c.LateTimers)
+	for _, description := range slices.Sorted(maps.Keys(c.movedDeadlines)) {
+		t.Log(description)
+	}
 	for _, rule := range slices.Sorted(maps.Keys(c.violations)) {
 		found := c.violations[rule]
 		t.Errorf("%d violations of %q:\n%s", len(found), rule, strings.Join(found[:min(len(found), maxReportedViolations)], "\n"))

@@ -58,6 +58,8 @@ const (
 	deliveryAllowance = 500 * time.Millisecond
 	// verdictExchange is an observer's tick, its interval between queries and its last request to the suspect.
 	verdictExchange = (50 + 250 + 200) * time.Millisecond
+	// witnessTime lets a witness miss a gateway's heartbeats, and answer a client's query.
+	witnessTime = 1500 * time.Millisecond
 )
 
 var (
@@ -325,7 +327,7 @@ func (c *checker) checkStalls(s sessionRecord, losses []faultRecord) {
 		// A restart ends its fault, but not the loss of the incarnation. No byte is due while the client awaits its
 		// reset, or until its planned abort if that comes first. checkResets bounds both.
 		if s.Result == string(client.CodeGatewayLost) || (s.Result == resultAborted && !c.HasFailover && c.isCertainLoss(s, loss)) {
-			outages = append(outages, span{loss.Inner.Start, c.findQuorumSilence(s.Gateway, loss.Inner.Start).Add(resetLimit)})
+			outages = append(outages, span{loss.Inner.Start, c.getClientDeadline(s, loss)})
 		}
 	}
 	outages = sortSpans(append(outages, c.listDegradedWaits(s)...))
@@ -341,7 +343,11 @@ func (c *checker) checkStalls(s sessionRecord, losses []faultRecord) {
 
 func (c *checker) checkResets(s sessionRecord, loss faultRecord, clientRule string) {
 	silenceStart := c.findQuorumSilence(s.Gateway, loss.Inner.Start)
-	deadline := silenceStart.Add(resetLimit)
+	deadline := c.getClientDeadline(s, loss)
+	if silenceStart.After(loss.Inner.Start) {
+		c.movedDeadlines[fmt.Sprintf("the deadline is %s later for guests and %s later for clients after %s",
+			silenceStart.Sub(loss.Inner.Start), deadline.Sub(loss.Inner.Start)-resetLimit, loss)] = true
+	}
 	c.expect(clientRule, !s.EndTime.After(deadline), "%s; %s", s, loss)
 	guest, isKnown := c.guests[s.ID]
 	if !isKnown || c.mayBeUntracked(s) || getBehavior(s.ID) == behaviorSlowRead {
@@ -354,6 +360,30 @@ func (c *checker) checkResets(s sessionRecord, loss faultRecord, clientRule stri
 	if deadline = c.getGuestDeadline(s, silenceStart); deadline.Before(c.Run.End) {
 		c.expect(ruleGuestReset, guest.Result != "" && !guest.Time.After(deadline), "%s; %s; %s, %s after the deadline", s, loss, guest, guest.Time.Sub(deadline))
 	}
+}
+
+// getClientDeadline returns the time by which the client of s must be reset after loss. The kernel of a killed
+// process refuses connections, so the client library needs one witness and no quorum.
+func (c *checker) getClientDeadline(s sessionRecord, loss faultRecord) time.Time {
+	if (loss.Kind == gatewayKill || loss.Kind == gatewayRestart) && !s.IsPublished && c.hasWitness(loss) {
+		return loss.Inner.Start.Add(resetLimit)
+	}
+	return c.findQuorumSilence(s.Gateway, loss.Inner.Start).Add(resetLimit)
+}
+
+// hasWitness reports whether a control node or another gateway runs for witnessTime within verdictSilence of loss.
+func (c *checker) hasWitness(loss faultRecord) bool {
+	interruptions := slices.Concat(gatewayLosses, controlOutages, []string{gatewayShortFreeze, gatewayTermination, controlKill, controlFreeze, controlPlaneFreeze})
+	for offset := time.Duration(0); offset+witnessTime <= verdictSilence; offset += 50 * time.Millisecond {
+		start := loss.Inner.Start.Add(offset)
+		faults := c.findFaults("", span{start, start.Add(witnessTime)}, interruptions...)
+		for _, node := range c.Nodes {
+			if node != loss.Node && getRole(node) != "host" && !slices.ContainsFunc(faults, func(fault faultRecord) bool { return fault.interrupts(node) }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // findQuorumSilence returns the first time from lossTime on after which a quorum without gateway has
