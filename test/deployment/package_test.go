@@ -128,8 +128,8 @@ func TestSystemdUnits(t *testing.T) {
 		t.Errorf("systemd-analyze verify: %v\n%s", err, output)
 	}
 	gateway := parseUnit(readFile(t, units, "ovgate-gateway@.service"))
-	// ExecStop could send a second signal, and the others end the process by a timer.
-	for key, expected := range map[string]string{"TimeoutStopSec": "infinity", "ExecStop": "", "WatchdogSec": "", "RuntimeMaxSec": "", "KillSignal": ""} {
+	// ExecStop could send a second signal, OOMPolicy could stop it for another process, and the others end it by a timer.
+	for key, expected := range map[string]string{"TimeoutStopSec": "infinity", "OOMPolicy": "continue", "ExecStop": "", "WatchdogSec": "", "RuntimeMaxSec": "", "KillSignal": ""} {
 		if gateway[key] != expected {
 			t.Errorf("the gateway's unit has %s=%s, expected %q", key, gateway[key], expected)
 		}
