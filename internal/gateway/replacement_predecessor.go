@@ -199,6 +199,7 @@ func (next *successor) sendOffer(listeners *sockets) error {
 	offer := &ovgatev1.ReplacementOffer{
 		Incarnation: uint64(inc.id), Listen: inc.config.Listen, MetricsListen: inc.config.MetricsListen,
 		PublicAddress: inc.config.Public.Address, PublicInterface: inc.config.Public.Interface,
+		HasValidCertificate: inc.hasValidCertificate(),
 	}
 	for _, host := range inc.mesh.ListPeers(ovgatev1.Role_ROLE_HOST) {
 		if inc.mesh.IsAnswering(host) {

@@ -199,8 +199,15 @@ func (inc *incarnation) checkStandby() error {
 	return cmp.Or(inc.checkPublicAuthority(), inc.public.CheckStandby())
 }
 
+func (inc *incarnation) hasValidCertificate() bool {
+	return inc.public != nil && len(inc.public.ListWildcardDomains()) > 0
+}
+
 // requestListeners waits until the incarnation can serve, and then fills listeners.
 func (inc *incarnation) requestListeners(ctx context.Context, listeners public.Listeners) error {
+	if file := inc.config.Public.CertificateFile; file != "" && inc.predecessor.offer.HasValidCertificate && !inc.hasValidCertificate() {
+		return fmt.Errorf("public-cert-file %s is not valid at the present time, and the running process has a valid certificate", file)
+	}
 	channel := inc.predecessor.channel
 	ctx, cancel := context.WithDeadline(ctx, inc.predecessor.standbyDeadline)
 	defer cancel()

@@ -40,11 +40,16 @@ type wildcardCertificate struct {
 // writeCertificate replaces the certificate's files in directory.
 func writeCertificate(t *testing.T, directory string) wildcardCertificate {
 	t.Helper()
+	return writeCertificateUntil(t, directory, time.Now().Add(time.Hour))
+}
+
+func writeCertificateUntil(t *testing.T, directory string, expiry time.Time) wildcardCertificate {
+	t.Helper()
 	key, err := ecdsa.GenerateKey(elliptic.P256(), cryptorand.Reader)
 	if err != nil {
 		t.Fatal(err)
 	}
-	template := &x509.Certificate{DNSNames: []string{"*." + simulatorZone}, NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(time.Hour)}
+	template := &x509.Certificate{DNSNames: []string{"*." + simulatorZone}, NotBefore: time.Now().Add(-time.Hour), NotAfter: expiry}
 	template.Subject.CommonName = cryptorand.Text()
 	encoded, certificateErr := x509.CreateCertificate(cryptorand.Reader, template, template, key.Public(), key)
 	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(key)
@@ -390,6 +395,22 @@ func TestUpgradeInPlaceKeepsSessionsOfServerNames(t *testing.T) {
 	addClients()
 	m.replaceProcess(t, c, 0, certificate.listGatewayFlags()...)
 	addClients()
+}
+
+func TestUpgradeInPlaceIsRefusedWithAnExpiredCertificate(t *testing.T) {
+	if !runInNamespace(t) {
+		return
+	}
+	c, certificate := startTLSCluster(t, 1)
+	c.RunSim("vm", "create", "server")
+	service, endpoints := publishService(t, c, "terminated", echoPort, []string{"server"}, 1, "--tls", "terminate")
+	writeCertificateUntil(t, filepath.Dir(certificate.certificateFile), time.Now().Add(-time.Minute))
+	command := c.NewCommand(harness.GetBinary(t, "ovgated"), slices.Concat([]string{"gateway", "--replace", "--background"}, c.ListNodeFlags("gateway-0"))...)
+	if _, err := harness.Run(command); err == nil || !strings.Contains(err.Error(), "is not valid at the present time") {
+		t.Errorf("the upgrade has the error %v, expected a refusal that names the certificate", err)
+	}
+	conn, _ := dialTLS(t, endpoints[0], certificate.newClientConfig(service.DNSName))
+	requireEcho(t, conn)
 }
 
 func TestServerNamesDuringAnUpgrade(t *testing.T) {

@@ -263,8 +263,10 @@ type ReplacementOffer struct {
 	PublicInterface string `protobuf:"bytes,5,opt,name=public_interface,json=publicInterface,proto3" json:"public_interface,omitempty"`
 	// The hosts that answer the predecessor.
 	AnsweringHosts []string `protobuf:"bytes,6,rep,name=answering_hosts,json=answeringHosts,proto3" json:"answering_hosts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The predecessor's public certificate is valid now.
+	HasValidCertificate bool `protobuf:"varint,7,opt,name=has_valid_certificate,json=hasValidCertificate,proto3" json:"has_valid_certificate,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplacementOffer) Reset() {
@@ -337,6 +339,13 @@ func (x *ReplacementOffer) GetAnsweringHosts() []string {
 		return x.AnsweringHosts
 	}
 	return nil
+}
+
+func (x *ReplacementOffer) GetHasValidCertificate() bool {
+	if x != nil {
+		return x.HasValidCertificate
+	}
+	return false
 }
 
 // ReplacementStandby says that the successor has registered, and can serve.
@@ -495,14 +504,15 @@ const file_ovgate_v1_replacement_proto_rawDesc = "" +
 	"\x04step\x18\x05 \x01(\x0e2\x1a.ovgate.v1.ReplacementStepH\x00R\x04step\x122\n" +
 	"\x05store\x18\x06 \x01(\v2\x1a.ovgate.v1.TransferMessageH\x00R\x05store\x12<\n" +
 	"\bsessions\x18\a \x01(\v2\x1e.ovgate.v1.ReplacementSessionsH\x00R\bsessionsB\x06\n" +
-	"\x04body\"\xee\x01\n" +
+	"\x04body\"\xa2\x02\n" +
 	"\x10ReplacementOffer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06listen\x18\x02 \x01(\tR\x06listen\x12%\n" +
 	"\x0emetrics_listen\x18\x03 \x01(\tR\rmetricsListen\x12%\n" +
 	"\x0epublic_address\x18\x04 \x01(\tR\rpublicAddress\x12)\n" +
 	"\x10public_interface\x18\x05 \x01(\tR\x0fpublicInterface\x12'\n" +
-	"\x0fanswering_hosts\x18\x06 \x03(\tR\x0eansweringHosts\"a\n" +
+	"\x0fanswering_hosts\x18\x06 \x03(\tR\x0eansweringHosts\x122\n" +
+	"\x15has_valid_certificate\x18\a \x01(\bR\x13hasValidCertificate\"a\n" +
 	"\x12ReplacementStandby\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12)\n" +
 	"\x10session_capacity\x18\x02 \x01(\rR\x0fsessionCapacity\",\n" +
