@@ -94,6 +94,8 @@ type Server struct {
 	tasks chan func()
 	// isSuspended is set while another process has the listeners.
 	isSuspended atomic.Bool
+	// namedClientCount counts each connection to the shared port until it is closed or admitted.
+	namedClientCount atomic.Int64
 
 	// These belong to Run.
 	listeners *listenerSet
