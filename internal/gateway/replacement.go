@@ -159,7 +159,8 @@ func (inc *incarnation) runReplacements(ctx, drainContext context.Context, liste
 
 // mayRetire keeps a replaced incarnation while it has a connection without a session, or its backups list one that it has passed on.
 func (inc *incarnation) mayRetire() bool {
-	return inc.public == nil || !inc.service.hasSuccessor.Load() || inc.public.ForgetHandshakes()
+	// A connection may have become a session since the caller's check.
+	return inc.public == nil || !inc.service.hasSuccessor.Load() || inc.public.ForgetHandshakes() && inc.gate.getStatus().sessionCount == 0
 }
 
 func getSiblingName(id model.IncarnationID) string { return "incarnation " + id.String() }

@@ -117,7 +117,8 @@ func (server *Server) ForgetHandshakes() (isEmpty bool) {
 		}
 		isEmpty = len(r.log.connections) == 0 && !slices.ContainsFunc(r.log.backups, func(backup *backupStream) bool { return len(backup.queue) > 0 && !r.unresponsive[backup.peer] })
 	})
-	return isEmpty
+	// The log lacks a connection whose SYN the other process has released.
+	return isEmpty && server.namedClientCount.Load() == 0
 }
 
 // isSibling reports whether peer is another process of this node with the same public address.

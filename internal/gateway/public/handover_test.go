@@ -5,10 +5,32 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/mesh"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/net/admission"
 )
+
+// The other process has released the connection's SYN, so no log has it.
+func TestSuspendedServerIsNotEmptyWithAnUnlistedHandshake(t *testing.T) {
+	server := &Server{config: Config{GetTime: func() time.Duration { return time.Hour }}, address: netip.MustParseAddr("192.0.2.1")}
+	server.replicator.config = &server.config
+	server.handshakes = admission.NewNameController(admission.Config{HandshakeTimeout: time.Hour}, nil, nameRouter{server})
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Close(descriptors[1])
+	server.startHandshake(acceptedClient{descriptor: descriptors[0], client: netip.MustParseAddrPort("192.0.2.2:1"), publicPort: 443})
+	if server.ForgetHandshakes() {
+		t.Error("the server is empty during the handshake")
+	}
+	if server.handshakes.Close(); !server.ForgetHandshakes() {
+		t.Error("the server is not empty after the connection's close")
+	}
+}
 
 // The backup has only the first process's list, and the verdict on the second one comes a second later.
 func TestBackupTakesOverFromAMachineThatIsLostWithTwoProcesses(t *testing.T) {

@@ -62,11 +62,13 @@ type namedClient struct {
 func (server *Server) startHandshake(accepted acceptedClient) {
 	local := netip.AddrPortFrom(server.address, accepted.publicPort)
 	conn := clientleg.NewRecordConn(accepted.descriptor, net.TCPAddrFromAddrPort(local), net.TCPAddrFromAddrPort(accepted.client))
+	server.namedClientCount.Add(1)
 	server.handshakes.AddConnection(&namedClient{RecordConn: conn, server: server, accepted: accepted})
 }
 
-// Close resets the client. The admission.NameController calls it at most once.
+// Close resets the client. The admission.NameController calls it at most once, and then not startSession.
 func (client *namedClient) Close() error {
+	defer client.server.namedClientCount.Add(-1)
 	defer client.server.unlistClient(client.accepted)
 	return client.RecordConn.Close()
 }
@@ -74,6 +76,7 @@ func (client *namedClient) Close() error {
 // startSession looks the name up again, since the publication may have changed during the handshake.
 func (client *namedClient) startSession(input []byte, termination *clientleg.Termination) {
 	server, accepted := client.server, client.accepted
+	defer server.namedClientCount.Add(-1)
 	var err error
 	if accepted.descriptor, err = client.DetachDescriptor(); err != nil {
 		slog.Warn("session not started", "error", err)
