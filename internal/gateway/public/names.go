@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+	"sync"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/gateway/clientleg"
@@ -57,18 +58,21 @@ type namedClient struct {
 	accepted acceptedClient
 	// publication is the one by which the client was routed.
 	publication *ovgatev1.Publication
+	// uncount removes the client from namedClientCount.
+	uncount func()
 }
 
 func (server *Server) startHandshake(accepted acceptedClient) {
 	local := netip.AddrPortFrom(server.address, accepted.publicPort)
 	conn := clientleg.NewRecordConn(accepted.descriptor, net.TCPAddrFromAddrPort(local), net.TCPAddrFromAddrPort(accepted.client))
 	server.namedClientCount.Add(1)
-	server.handshakes.AddConnection(&namedClient{RecordConn: conn, server: server, accepted: accepted})
+	uncount := sync.OnceFunc(func() { server.namedClientCount.Add(-1) })
+	server.handshakes.AddConnection(&namedClient{RecordConn: conn, server: server, accepted: accepted, uncount: uncount})
 }
 
-// Close resets the client. The admission.NameController calls it at most once, and then not startSession.
+// Close resets the client. The admission.NameController calls it at most once.
 func (client *namedClient) Close() error {
-	defer client.server.namedClientCount.Add(-1)
+	defer client.uncount()
 	defer client.server.unlistClient(client.accepted)
 	return client.RecordConn.Close()
 }
@@ -76,7 +80,7 @@ func (client *namedClient) Close() error {
 // startSession looks the name up again, since the publication may have changed during the handshake.
 func (client *namedClient) startSession(input []byte, termination *clientleg.Termination) {
 	server, accepted := client.server, client.accepted
-	defer server.namedClientCount.Add(-1)
+	defer client.uncount()
 	var err error
 	if accepted.descriptor, err = client.DetachDescriptor(); err != nil {
 		slog.Warn("session not started", "error", err)
