@@ -17,12 +17,17 @@ func (agent *Agent) handleSessionClaims(gateway *mesh.Peer, message *ovgatev1.Se
 	if err != nil || !gateway.Registration.AdoptsSessions {
 		return false
 	}
+	if notice := message.Notice; notice != nil {
+		claim := model.SessionClaim{Connection: wire.DecodeConnectionKey(notice.Connection), Session: model.SessionID(notice.SessionId), Term: model.Term(notice.Term)}
+		if agent.plane.ExpectClaim(model.IncarnationID(notice.Successor), id, claim) {
+			agent.updateGatewayAddresses()
+		}
+		return true
+	}
 	agent.updateTable(func(now time.Time) { agent.table.Subscribe(now, id, gateway.Incarnation) })
 	results, hasNewAddress := agent.plane.ApplyClaims(gateway.Incarnation, id, model.Epoch(message.Epoch), claims)
 	if hasNewAddress {
-		agent.mutex.Lock()
-		agent.updateGatewayAddressesLocked(time.Now())
-		agent.mutex.Unlock()
+		agent.updateGatewayAddresses()
 	}
 	answer := &ovgatev1.ClaimResults{VmId: message.VmId, Epoch: message.Epoch}
 	for _, result := range results {
@@ -30,6 +35,12 @@ func (agent *Agent) handleSessionClaims(gateway *mesh.Peer, message *ovgatev1.Se
 	}
 	agent.mesh.Send(gateway, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_ClaimResults{ClaimResults: answer}})
 	return true
+}
+
+func (agent *Agent) updateGatewayAddresses() {
+	agent.mutex.Lock()
+	defer agent.mutex.Unlock()
+	agent.updateGatewayAddressesLocked(time.Now())
 }
 
 // handleHolderDenial reports whether message is valid.

@@ -2316,7 +2316,9 @@ type SessionClaims struct {
 	// The epoch at which the sender knows the VM to run on that host.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// At most 15.
-	Claims        []*SessionClaim `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`
+	Claims []*SessionClaim `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`
+	// Set only in a message without claims, which has no answer.
+	Notice        *TransferNotice `protobuf:"bytes,4,opt,name=notice,proto3" json:"notice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2372,6 +2374,84 @@ func (x *SessionClaims) GetClaims() []*SessionClaim {
 	return nil
 }
 
+func (x *SessionClaims) GetNotice() *TransferNotice {
+	if x != nil {
+		return x.Notice
+	}
+	return nil
+}
+
+// TransferNotice precedes a session's transfer. The agent takes it as the successor's undecided claim, and so asks the
+// successor before it resets the guest at the sender's verdict.
+type TransferNotice struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Successor uint64                 `protobuf:"fixed64,1,opt,name=successor,proto3" json:"successor,omitempty"`
+	// These three are as in SessionClaim. The term is the successor's.
+	Connection    uint64 `protobuf:"fixed64,2,opt,name=connection,proto3" json:"connection,omitempty"`
+	SessionId     uint64 `protobuf:"fixed64,3,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Term          uint32 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransferNotice) Reset() {
+	*x = TransferNotice{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferNotice) ProtoMessage() {}
+
+func (x *TransferNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferNotice.ProtoReflect.Descriptor instead.
+func (*TransferNotice) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *TransferNotice) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
+}
+
+func (x *TransferNotice) GetConnection() uint64 {
+	if x != nil {
+		return x.Connection
+	}
+	return 0
+}
+
+func (x *TransferNotice) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *TransferNotice) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // ClaimResult repeats a claim, with the agent's record after its decision.
 type ClaimResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2387,7 +2467,7 @@ type ClaimResult struct {
 
 func (x *ClaimResult) Reset() {
 	*x = ClaimResult{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2479,7 @@ func (x *ClaimResult) String() string {
 func (*ClaimResult) ProtoMessage() {}
 
 func (x *ClaimResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2492,7 @@ func (x *ClaimResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResult.ProtoReflect.Descriptor instead.
 func (*ClaimResult) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{26}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClaimResult) GetClaim() *SessionClaim {
@@ -2462,7 +2542,7 @@ type ClaimResults struct {
 
 func (x *ClaimResults) Reset() {
 	*x = ClaimResults{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2554,7 @@ func (x *ClaimResults) String() string {
 func (*ClaimResults) ProtoMessage() {}
 
 func (x *ClaimResults) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2567,7 @@ func (x *ClaimResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResults.ProtoReflect.Descriptor instead.
 func (*ClaimResults) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{27}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClaimResults) GetVmId() []byte {
@@ -2526,7 +2606,7 @@ type HolderQuery struct {
 
 func (x *HolderQuery) Reset() {
 	*x = HolderQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2618,7 @@ func (x *HolderQuery) String() string {
 func (*HolderQuery) ProtoMessage() {}
 
 func (x *HolderQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2631,7 @@ func (x *HolderQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderQuery.ProtoReflect.Descriptor instead.
 func (*HolderQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{28}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HolderQuery) GetVmId() []byte {
@@ -2595,7 +2675,7 @@ type HolderDenial struct {
 
 func (x *HolderDenial) Reset() {
 	*x = HolderDenial{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2687,7 @@ func (x *HolderDenial) String() string {
 func (*HolderDenial) ProtoMessage() {}
 
 func (x *HolderDenial) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2700,7 @@ func (x *HolderDenial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderDenial.ProtoReflect.Descriptor instead.
 func (*HolderDenial) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{29}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HolderDenial) GetDenied() *HolderQuery {
@@ -2649,7 +2729,7 @@ type SilenceQuery struct {
 
 func (x *SilenceQuery) Reset() {
 	*x = SilenceQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2741,7 @@ func (x *SilenceQuery) String() string {
 func (*SilenceQuery) ProtoMessage() {}
 
 func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2754,7 @@ func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceQuery.ProtoReflect.Descriptor instead.
 func (*SilenceQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{30}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SilenceQuery) GetIncarnation() uint64 {
@@ -2704,7 +2784,7 @@ type SilenceConfirmation struct {
 
 func (x *SilenceConfirmation) Reset() {
 	*x = SilenceConfirmation{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2796,7 @@ func (x *SilenceConfirmation) String() string {
 func (*SilenceConfirmation) ProtoMessage() {}
 
 func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2809,7 @@ func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceConfirmation.ProtoReflect.Descriptor instead.
 func (*SilenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{31}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SilenceConfirmation) GetIncarnation() uint64 {
@@ -2766,7 +2846,7 @@ type SilenceObjection struct {
 
 func (x *SilenceObjection) Reset() {
 	*x = SilenceObjection{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2858,7 @@ func (x *SilenceObjection) String() string {
 func (*SilenceObjection) ProtoMessage() {}
 
 func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2871,7 @@ func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceObjection.ProtoReflect.Descriptor instead.
 func (*SilenceObjection) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{32}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SilenceObjection) GetIncarnation() uint64 {
@@ -2825,7 +2905,7 @@ type VerdictQuery struct {
 
 func (x *VerdictQuery) Reset() {
 	*x = VerdictQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2917,7 @@ func (x *VerdictQuery) String() string {
 func (*VerdictQuery) ProtoMessage() {}
 
 func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +2930,7 @@ func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictQuery.ProtoReflect.Descriptor instead.
 func (*VerdictQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{33}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VerdictQuery) GetIncarnation() uint64 {
@@ -2870,7 +2950,7 @@ type RebootQuery struct {
 
 func (x *RebootQuery) Reset() {
 	*x = RebootQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2962,7 @@ func (x *RebootQuery) String() string {
 func (*RebootQuery) ProtoMessage() {}
 
 func (x *RebootQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2975,7 @@ func (x *RebootQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
 func (*RebootQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{34}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RebootQuery) GetId() uint64 {
@@ -2922,7 +3002,7 @@ type RebootReply struct {
 
 func (x *RebootReply) Reset() {
 	*x = RebootReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3014,7 @@ func (x *RebootReply) String() string {
 func (*RebootReply) ProtoMessage() {}
 
 func (x *RebootReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3027,7 @@ func (x *RebootReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
 func (*RebootReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{35}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RebootReply) GetId() uint64 {
@@ -3133,11 +3213,20 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\bprogress\x18\xf5\x01 \x01(\v2\x1d.ovgate.v1.ConnectionProgressR\bprogress\x12\x1c\n" +
 	"\tis_orphan\x18\xf6\x01 \x01(\bR\bisOrphan\x12 \n" +
 	"\vneeds_fence\x18\xf7\x01 \x01(\bR\n" +
-	"needsFence\"k\n" +
+	"needsFence\"\x9e\x01\n" +
 	"\rSessionClaims\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
-	"\x06claims\x18\x03 \x03(\v2\x17.ovgate.v1.SessionClaimR\x06claims\"\xba\x01\n" +
+	"\x06claims\x18\x03 \x03(\v2\x17.ovgate.v1.SessionClaimR\x06claims\x121\n" +
+	"\x06notice\x18\x04 \x01(\v2\x19.ovgate.v1.TransferNoticeR\x06notice\"\x81\x01\n" +
+	"\x0eTransferNotice\x12\x1c\n" +
+	"\tsuccessor\x18\x01 \x01(\x06R\tsuccessor\x12\x1e\n" +
+	"\n" +
+	"connection\x18\x02 \x01(\x06R\n" +
+	"connection\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x03 \x01(\x06R\tsessionId\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\rR\x04term\"\xba\x01\n" +
 	"\vClaimResult\x12-\n" +
 	"\x05claim\x18\x01 \x01(\v2\x17.ovgate.v1.SessionClaimR\x05claim\x121\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x17.ovgate.v1.ClaimOutcomeR\aoutcome\x12\x16\n" +
@@ -3205,7 +3294,7 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(ClaimOutcome)(0),           // 1: ovgate.v1.ClaimOutcome
@@ -3235,24 +3324,25 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*GuestReply)(nil),          // 25: ovgate.v1.GuestReply
 	(*SessionClaim)(nil),        // 26: ovgate.v1.SessionClaim
 	(*SessionClaims)(nil),       // 27: ovgate.v1.SessionClaims
-	(*ClaimResult)(nil),         // 28: ovgate.v1.ClaimResult
-	(*ClaimResults)(nil),        // 29: ovgate.v1.ClaimResults
-	(*HolderQuery)(nil),         // 30: ovgate.v1.HolderQuery
-	(*HolderDenial)(nil),        // 31: ovgate.v1.HolderDenial
-	(*SilenceQuery)(nil),        // 32: ovgate.v1.SilenceQuery
-	(*SilenceConfirmation)(nil), // 33: ovgate.v1.SilenceConfirmation
-	(*SilenceObjection)(nil),    // 34: ovgate.v1.SilenceObjection
-	(*VerdictQuery)(nil),        // 35: ovgate.v1.VerdictQuery
-	(*RebootQuery)(nil),         // 36: ovgate.v1.RebootQuery
-	(*RebootReply)(nil),         // 37: ovgate.v1.RebootReply
-	(*Signed)(nil),              // 38: ovgate.v1.Signed
-	(*ConnectionUpdate)(nil),    // 39: ovgate.v1.ConnectionUpdate
-	(*ConnectionAck)(nil),       // 40: ovgate.v1.ConnectionAck
-	(*HealthReport)(nil),        // 41: ovgate.v1.HealthReport
-	(*FailoverQuery)(nil),       // 42: ovgate.v1.FailoverQuery
-	(*FailoverAnswer)(nil),      // 43: ovgate.v1.FailoverAnswer
-	(*Location)(nil),            // 44: ovgate.v1.Location
-	(*ConnectionProgress)(nil),  // 45: ovgate.v1.ConnectionProgress
+	(*TransferNotice)(nil),      // 28: ovgate.v1.TransferNotice
+	(*ClaimResult)(nil),         // 29: ovgate.v1.ClaimResult
+	(*ClaimResults)(nil),        // 30: ovgate.v1.ClaimResults
+	(*HolderQuery)(nil),         // 31: ovgate.v1.HolderQuery
+	(*HolderDenial)(nil),        // 32: ovgate.v1.HolderDenial
+	(*SilenceQuery)(nil),        // 33: ovgate.v1.SilenceQuery
+	(*SilenceConfirmation)(nil), // 34: ovgate.v1.SilenceConfirmation
+	(*SilenceObjection)(nil),    // 35: ovgate.v1.SilenceObjection
+	(*VerdictQuery)(nil),        // 36: ovgate.v1.VerdictQuery
+	(*RebootQuery)(nil),         // 37: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 38: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 39: ovgate.v1.Signed
+	(*ConnectionUpdate)(nil),    // 40: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),       // 41: ovgate.v1.ConnectionAck
+	(*HealthReport)(nil),        // 42: ovgate.v1.HealthReport
+	(*FailoverQuery)(nil),       // 43: ovgate.v1.FailoverQuery
+	(*FailoverAnswer)(nil),      // 44: ovgate.v1.FailoverAnswer
+	(*Location)(nil),            // 45: ovgate.v1.Location
+	(*ConnectionProgress)(nil),  // 46: ovgate.v1.ConnectionProgress
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	4,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
@@ -3260,60 +3350,61 @@ var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	13, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
 	14, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
 	15, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
-	32, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
-	33, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
-	35, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	38, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	36, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
-	37, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	33, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
+	34, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
+	36, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
+	39, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	37, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	38, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
 	7,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
 	8,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
-	39, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
-	40, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
-	34, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
+	40, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
+	41, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
+	35, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
 	9,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
 	10, // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
 	11, // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
-	38, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
+	39, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
 	17, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
 	18, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
 	16, // 22: ovgate.v1.MeshMessage.rate_limit:type_name -> ovgate.v1.RateLimit
 	19, // 23: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
 	21, // 24: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
 	22, // 25: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
-	38, // 26: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
+	39, // 26: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
 	20, // 27: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
 	24, // 28: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
 	25, // 29: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
-	38, // 30: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
+	39, // 30: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
 	23, // 31: ovgate.v1.MeshMessage.fallback_ack:type_name -> ovgate.v1.FallbackAck
 	27, // 32: ovgate.v1.MeshMessage.session_claims:type_name -> ovgate.v1.SessionClaims
-	29, // 33: ovgate.v1.MeshMessage.claim_results:type_name -> ovgate.v1.ClaimResults
-	30, // 34: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
-	31, // 35: ovgate.v1.MeshMessage.holder_denial:type_name -> ovgate.v1.HolderDenial
-	41, // 36: ovgate.v1.MeshMessage.health_report:type_name -> ovgate.v1.HealthReport
-	42, // 37: ovgate.v1.MeshMessage.failover_query:type_name -> ovgate.v1.FailoverQuery
-	43, // 38: ovgate.v1.MeshMessage.failover_answer:type_name -> ovgate.v1.FailoverAnswer
-	38, // 39: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	30, // 33: ovgate.v1.MeshMessage.claim_results:type_name -> ovgate.v1.ClaimResults
+	31, // 34: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
+	32, // 35: ovgate.v1.MeshMessage.holder_denial:type_name -> ovgate.v1.HolderDenial
+	42, // 36: ovgate.v1.MeshMessage.health_report:type_name -> ovgate.v1.HealthReport
+	43, // 37: ovgate.v1.MeshMessage.failover_query:type_name -> ovgate.v1.FailoverQuery
+	44, // 38: ovgate.v1.MeshMessage.failover_answer:type_name -> ovgate.v1.FailoverAnswer
+	39, // 39: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
 	6,  // 40: ovgate.v1.Heartbeat.feed_status:type_name -> ovgate.v1.FeedStatus
 	5,  // 41: ovgate.v1.Heartbeat.link_health:type_name -> ovgate.v1.LinkHealth
-	38, // 42: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
-	44, // 43: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	39, // 42: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	45, // 43: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
 	0,  // 44: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	44, // 45: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	44, // 46: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
-	38, // 47: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
-	45, // 48: ovgate.v1.SessionClaim.progress:type_name -> ovgate.v1.ConnectionProgress
+	45, // 45: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	45, // 46: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
+	39, // 47: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
+	46, // 48: ovgate.v1.SessionClaim.progress:type_name -> ovgate.v1.ConnectionProgress
 	26, // 49: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
-	26, // 50: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
-	1,  // 51: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
-	28, // 52: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
-	30, // 53: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	28, // 50: ovgate.v1.SessionClaims.notice:type_name -> ovgate.v1.TransferNotice
+	26, // 51: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
+	1,  // 52: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
+	29, // 53: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
+	31, // 54: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -3371,7 +3462,7 @@ func file_ovgate_v1_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

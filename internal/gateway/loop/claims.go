@@ -25,13 +25,25 @@ func (all *transfers) flushClaims() {
 		case r.isRunning() && all.LacksFencing(r.location.Host.Name):
 			all.refuseClaims(r, claims)
 		default:
-			all.sendClaims(r.location.Host.Name, vm, r.location.Epoch, claims)
-			// A claim makes an agent ask this gateway before a reset, and the source runs the VM again after an abort.
-			if source := r.location.GetOwner(); source != "" && source != r.location.Host.Name {
-				all.sendClaims(source, vm, r.location.Epoch, claims)
-			}
+			r.visitClaimedHosts(func(host string) { all.sendClaims(host, vm, r.location.Epoch, claims) })
 		}
 	}
+}
+
+// visitClaimedHosts includes a migration's source. A claim makes an agent ask its sender before a reset, and the source runs the VM again after an abort.
+func (r *route) visitClaimedHosts(visit func(host string)) {
+	visit(r.location.Host.Name)
+	if source := r.location.GetOwner(); source != "" && source != r.location.Host.Name {
+		visit(source)
+	}
+}
+
+// announceTransfer precedes the store. Otherwise the guest would be reset if this gateway's verdict reached the agent before the successor's claim.
+func (all *transfers) announceTransfer(r *route, key transfer.Key, successor model.IncarnationID, term model.Term) {
+	notice := &ovgatev1.TransferNotice{Successor: uint64(successor), Connection: wire.EncodeConnectionKey(key.ConnectionKey), SessionId: uint64(key.Session), Term: uint32(term)}
+	r.visitClaimedHosts(func(host string) {
+		all.SendToHost(host, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_SessionClaims{SessionClaims: &ovgatev1.SessionClaims{VmId: key.VM[:], Notice: notice}}})
+	})
 }
 
 func (all *transfers) sendClaims(host string, vm model.VMID, epoch model.Epoch, claims []model.SessionClaim) {

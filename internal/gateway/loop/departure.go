@@ -229,6 +229,7 @@ func (s *relay) freezeLegs() {
 	t.client, s.client = s.client, s.loop.clientGroup.NewClosed(s)
 	if s.guest != nil {
 		s.guest.suspendOutput()
+		all.announceTransfer(s.guest.route, h.key, t.peer, term)
 	}
 	all.frozenSize += t.snapshotSize
 	if message := (&ovgatev1.TransferMessage{Key: h.key.Encode(), Body: &ovgatev1.TransferMessage_Store{Store: store}}); t.local == nil {

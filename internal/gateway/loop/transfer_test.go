@@ -31,6 +31,7 @@ type testFleet struct {
 	FailoverFleet
 	messages     []*ovgatev1.TransferMessage
 	claims       []*ovgatev1.SessionClaims
+	notices      []*ovgatev1.TransferNotice
 	results      []TransferResult
 	addressCount int
 	lacksFencing bool
@@ -43,7 +44,11 @@ func (fleet *testFleet) SendToGateway(_ model.IncarnationID, message *ovgatev1.T
 }
 
 func (fleet *testFleet) SendToHost(_ string, message *ovgatev1.MeshMessage) {
-	fleet.claims = append(fleet.claims, message.GetSessionClaims())
+	if notice := message.GetSessionClaims().GetNotice(); notice != nil {
+		fleet.notices = append(fleet.notices, notice)
+	} else {
+		fleet.claims = append(fleet.claims, message.GetSessionClaims())
+	}
 }
 
 func (fleet *testFleet) ReportTransfer(result TransferResult, _ model.IncarnationID, _ *ovgatev1.Session, _ error) {
@@ -278,6 +283,14 @@ func TestTransferToAnEndedSuccessorIsCanceled(t *testing.T) {
 	loop.answerPackets()
 	if s.prepareTransfer(otherGateway); s.transit != nil || !slices.Equal(loop.fleet.results, []TransferResult{TransferCanceled}) {
 		t.Errorf("transit is %+v and the results are %v, expected nil and a cancellation", s.transit, loop.fleet.results)
+	}
+}
+
+func TestAgentLearnsOfATransferBeforeItsCommit(t *testing.T) {
+	loop, _, _ := freezeSession(t)
+	expected := &ovgatev1.TransferNotice{Successor: uint64(otherGateway), Connection: wire.EncodeConnectionKey(loop.key.ConnectionKey), SessionId: uint64(loop.key.Session), Term: 2}
+	if notices := loop.fleet.notices; len(notices) != 1 || !proto.Equal(notices[0], expected) {
+		t.Errorf("the notices are %v, expected %v", notices, expected)
 	}
 }
 

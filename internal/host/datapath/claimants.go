@@ -60,6 +60,11 @@ func (known *claimants) removeForgotten(peers *mesh.Mesh) {
 	}
 }
 
+// ExpectClaim adds a pending claim that successor may send, and decides nothing. Its result is as that of ApplyClaims.
+func (plane *Plane) ExpectClaim(successor model.IncarnationID, vm model.VMID, claim model.SessionClaim) (isNewAddress bool) {
+	return plane.claimants.addClaim(vm, successor, claim)
+}
+
 // ListClaimants implements that method of conntrack.AdoptionEvidence.
 func (plane *Plane) ListClaimants(vm model.VMID, key conntrack.Key) []model.IncarnationID {
 	plane.claimants.mutex.Lock()

@@ -8,7 +8,7 @@ import (
 
 // docs/known-issues.md has these bugs, so each test expects the wrong result.
 
-// gatewayA has committed the session to gatewayB.
+// gatewayA has committed the session to gatewayB, and its TransferNotice was lost.
 func TestKnownBugVerdictPrecedesTheSuccessorsFirstClaim(t *testing.T) {
 	f := newSessionTable(t)
 	f.dead = []model.IncarnationID{gatewayA}
