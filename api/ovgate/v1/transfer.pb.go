@@ -596,9 +596,11 @@ type TransferCapacity struct {
 	// Zero if the sender is starting, draining, overloaded, degraded or cut off.
 	FreeSessionCount uint32 `protobuf:"varint,1,opt,name=free_session_count,json=freeSessionCount,proto3" json:"free_session_count,omitempty"`
 	// The registered hosts that do not answer the sender.
-	SilentHosts   []string `protobuf:"bytes,2,rep,name=silent_hosts,json=silentHosts,proto3" json:"silent_hosts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SilentHosts []string `protobuf:"bytes,2,rep,name=silent_hosts,json=silentHosts,proto3" json:"silent_hosts,omitempty"`
+	// The sender's capacity, of which free_session_count is a part.
+	SessionCapacity uint32 `protobuf:"varint,3,opt,name=session_capacity,json=sessionCapacity,proto3" json:"session_capacity,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TransferCapacity) Reset() {
@@ -643,6 +645,13 @@ func (x *TransferCapacity) GetSilentHosts() []string {
 		return x.SilentHosts
 	}
 	return nil
+}
+
+func (x *TransferCapacity) GetSessionCapacity() uint32 {
+	if x != nil {
+		return x.SessionCapacity
+	}
+	return 0
 }
 
 // SessionSnapshot is a frozen session. Each field that ends in _at_ns is on the holder's monotonic clock, and zero if unset.
@@ -2383,10 +2392,11 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\x12TransferClientLoss\x12%\n" +
 	"\x0eattach_counter\x18\x01 \x01(\x04R\rattachCounter\x12\x12\n" +
 	"\x04loss\x18\x02 \x01(\rR\x04loss\"\x17\n" +
-	"\x15TransferCapacityQuery\"c\n" +
+	"\x15TransferCapacityQuery\"\x8e\x01\n" +
 	"\x10TransferCapacity\x12,\n" +
 	"\x12free_session_count\x18\x01 \x01(\rR\x10freeSessionCount\x12!\n" +
-	"\fsilent_hosts\x18\x02 \x03(\tR\vsilentHosts\"\xa8\x04\n" +
+	"\fsilent_hosts\x18\x02 \x03(\tR\vsilentHosts\x12)\n" +
+	"\x10session_capacity\x18\x03 \x01(\rR\x0fsessionCapacity\"\xa8\x04\n" +
 	"\x0fSessionSnapshot\x12 \n" +
 	"\ffrozen_at_ns\x18\x01 \x01(\x03R\n" +
 	"frozenAtNs\x12\x16\n" +
