@@ -94,17 +94,22 @@ func (inc *incarnation) findOldNodes() string {
 // runTransfers starts the transfers that the plans ask for, until ctx ends.
 func (inc *incarnation) runTransfers(ctx context.Context) {
 	var queriedAt time.Time
+	// firstQueryAt is the start of the present series of queries.
+	var firstQueryAt time.Duration
 	for {
 		var next <-chan time.Time
 		if inc.planner.hasPlan() {
 			interval := capacityInterval
 			// The plan of a degraded gateway can outlast its sessions by days.
 			if inc.gate.getStatus().sessionCount > 0 && inc.findOldNodes() == "" {
+				if time.Since(queriedAt) >= capacityLifetime {
+					firstQueryAt = inc.getTime()
+				}
 				if time.Since(queriedAt) >= capacityInterval {
 					queriedAt = time.Now()
 					inc.queryCapacities()
 				}
-				if inc.startTransfers() {
+				if inc.awaitsCapacities(firstQueryAt) || inc.startTransfers() {
 					interval = transferInterval
 				}
 			}
@@ -117,6 +122,13 @@ func (inc *incarnation) runTransfers(ctx context.Context) {
 		case <-next:
 		}
 	}
+}
+
+// awaitsCapacities keeps the first answers from drawing sessions out of their zone, for up to capacityInterval.
+func (inc *incarnation) awaitsCapacities(firstQueryAt time.Duration) bool {
+	return inc.getTime()-firstQueryAt < capacityInterval && slices.ContainsFunc(inc.mesh.ListAdopters(), func(gateway model.IncarnationID) bool {
+		return inc.mesh.GetPeer(gateway).GetZone() != "" && !inc.planner.hasAnsweredSince(gateway, firstQueryAt)
+	})
 }
 
 func (inc *incarnation) queryCapacities() {
@@ -135,7 +147,7 @@ func (inc *incarnation) startTransfers() (hasMore bool) {
 	for _, eventLoop := range inc.loops {
 		remainingCount := (transferBatchSize + len(inc.loops) - 1) / len(inc.loops)
 		eventLoop.StartTransfers(func(host string) (model.IncarnationID, bool) {
-			successor, isLast := inc.planner.selectSuccessor(host, inc.gate.getStatus().sessionCount, inc.getTime())
+			successor, isLast := inc.planner.selectSuccessor(sessionHost{host, inc.mesh.GetHost(host).GetZone()}, inc.gate.getStatus().sessionCount, inc.getTime())
 			if successor != 0 {
 				inc.mesh.CountTransfer()
 				remainingCount--

@@ -121,7 +121,7 @@ func (inc *incarnation) handleTransferMessage(sender model.IncarnationID, messag
 	case *ovgatev1.TransferMessage_CapacityQuery:
 		inc.SendToGateway(sender, &ovgatev1.TransferMessage{Body: &ovgatev1.TransferMessage_Capacity{Capacity: inc.describeCapacity()}})
 	case *ovgatev1.TransferMessage_Capacity:
-		inc.planner.applyCapacity(sender, body.Capacity, inc.getTime())
+		inc.planner.applyCapacity(sender, inc.mesh.GetPeer(sender).GetZone(), body.Capacity, inc.getTime())
 	default:
 		if key, err := transfer.DecodeKey(message.Key); err == nil {
 			inc.getLoopOf(key.ConnectionKey).HandleTransferMessage(sender, key, message)
@@ -134,7 +134,7 @@ func (inc *incarnation) describeCapacity() *ovgatev1.TransferCapacity {
 	if !inc.hasCheckedHosts.Load() || inc.isStandby.Load() || status.isDraining() || status.isRefusingAll() || inc.mesh.MayBeSuspected() || inc.degradation.getStatus().Reason != "" {
 		return capacity
 	}
-	capacity.FreeSessionCount = uint32(max(0, inc.gate.capacity-status.sessionCount))
+	capacity.FreeSessionCount, capacity.SessionCapacity = uint32(max(0, inc.gate.capacity-status.sessionCount)), uint32(inc.gate.capacity)
 	for _, host := range inc.mesh.ListPeers(ovgatev1.Role_ROLE_HOST) {
 		if !inc.mesh.IsAnswering(host) {
 			capacity.SilentHosts = append(capacity.SilentHosts, host.Name)

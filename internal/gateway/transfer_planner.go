@@ -36,9 +36,23 @@ type transferPlan struct {
 
 // candidate is another gateway's last TransferCapacity.
 type candidate struct {
-	freeCount   int
-	silentHosts []string
-	reportedAt  time.Duration
+	freeCount, capacity int
+	silentHosts         []string
+	zone                string
+	reportedAt          time.Duration
+}
+
+// sessionHost is the host of a session's VM. It is zero if the guest's connection has closed.
+type sessionHost struct{ name, zone string }
+
+// successorChoice is a candidate that can take a session.
+type successorChoice struct {
+	gateway model.IncarnationID
+	// weight is the number of sessions that it may still get, and headroom the free share of its capacity.
+	weight   int
+	headroom float64
+	// isRemote is set if it is known to be outside the zone of the session's VM.
+	isRemote bool
 }
 
 // transferPlanner selects successors, without I/O. It is safe for concurrent use.
@@ -117,14 +131,17 @@ func (planner *transferPlanner) isTransferring(now time.Duration) bool {
 	return len(planner.plans) > 0 && now-max(planner.plannedAt, planner.committedAt) < gracePeriod
 }
 
-func (planner *transferPlanner) applyCapacity(gateway model.IncarnationID, capacity *ovgatev1.TransferCapacity, now time.Duration) {
+func (planner *transferPlanner) applyCapacity(gateway model.IncarnationID, zone string, capacity *ovgatev1.TransferCapacity, now time.Duration) {
 	planner.mutex.Lock()
 	defer planner.mutex.Unlock()
 	maps.DeleteFunc(planner.candidates, func(_ model.IncarnationID, known *candidate) bool { return now-known.reportedAt > capacityLifetime })
 	if planner.candidates[gateway] == nil {
 		planner.changed.Notify()
 	}
-	planner.candidates[gateway] = &candidate{int(capacity.GetFreeSessionCount()), slices.Sorted(slices.Values(capacity.GetSilentHosts())), now}
+	planner.candidates[gateway] = &candidate{
+		freeCount: int(capacity.GetFreeSessionCount()), capacity: int(max(capacity.GetSessionCapacity(), capacity.GetFreeSessionCount())),
+		silentHosts: slices.Sorted(slices.Values(capacity.GetSilentHosts())), zone: zone, reportedAt: now,
+	}
 }
 
 // removeCandidates forgets the capacity of each gateway for which hasEnded reports true.
@@ -135,7 +152,7 @@ func (planner *transferPlanner) removeCandidates(hasEnded func(model.Incarnation
 }
 
 // selectSuccessor is a loop.SelectSuccessor for a gateway whose gate counts sessionCount.
-func (planner *transferPlanner) selectSuccessor(host string, sessionCount int, now time.Duration) (successor model.IncarnationID, isLast bool) {
+func (planner *transferPlanner) selectSuccessor(host sessionHost, sessionCount int, now time.Duration) (successor model.IncarnationID, isLast bool) {
 	planner.mutex.Lock()
 	defer planner.mutex.Unlock()
 	isLast = true
@@ -146,7 +163,7 @@ func (planner *transferPlanner) selectSuccessor(host string, sessionCount int, n
 		if sessionCount-planner.leavingCount-planner.pendingCount <= plan.keptCount {
 			continue
 		}
-		if plan.selectsHost != nil && !plan.selectsHost(host) {
+		if plan.selectsHost != nil && !plan.selectsHost(host.name) {
 			isLast = false
 			continue
 		}
@@ -162,24 +179,53 @@ func (planner *transferPlanner) selectSuccessor(host string, sessionCount int, n
 }
 
 // drawCandidate weights the gateways that hear host by their free capacity. hasAny includes those that do not hear it.
-func (planner *transferPlanner) drawCandidate(quotas map[model.IncarnationID]int, host string, now time.Duration) (drawn model.IncarnationID, hasAny bool) {
-	totalCount := 0
+func (planner *transferPlanner) drawCandidate(quotas map[model.IncarnationID]int, host sessionHost, now time.Duration) (drawn model.IncarnationID, hasAny bool) {
+	var choices []successorChoice
 	for gateway, known := range planner.candidates {
-		freeCount := known.freeCount
+		freeCount, pendingCount := known.freeCount, planner.pendingCounts[gateway]
 		if quotas != nil {
 			freeCount = min(freeCount, quotas[gateway])
 		}
-		if freeCount -= planner.pendingCounts[gateway]; freeCount <= 0 || now-known.reportedAt > capacityLifetime {
+		if freeCount -= pendingCount; freeCount <= 0 || now-known.reportedAt > capacityLifetime {
 			continue
 		}
 		hasAny = true
-		if _, isSilent := slices.BinarySearch(known.silentHosts, host); !isSilent {
-			if totalCount += freeCount; rand.IntN(totalCount) < freeCount {
-				drawn = gateway
-			}
+		if _, isSilent := slices.BinarySearch(known.silentHosts, host.name); !isSilent {
+			isRemote := host.zone != "" && known.zone != "" && known.zone != host.zone
+			choices = append(choices, successorChoice{gateway, freeCount, float64(known.freeCount-pendingCount) / float64(known.capacity), isRemote})
+		}
+	}
+	totalCount := 0
+	for _, choice := range preferOwnZone(choices) {
+		if totalCount += choice.weight; rand.IntN(totalCount) < choice.weight {
+			drawn = choice.gateway
 		}
 	}
 	return drawn, hasAny
+}
+
+// preferOwnZone applies the rule of a broker's offers, since nothing moves a session back into its VM's zone.
+func preferOwnZone(choices []successorChoice) []successorChoice {
+	remoteSum, remoteCount := 0.0, 0
+	for _, choice := range choices {
+		if choice.isRemote {
+			remoteSum, remoteCount = remoteSum+choice.headroom, remoteCount+1
+		}
+	}
+	minHeadroom := model.MinHeadroomRatio * remoteSum / float64(max(remoteCount, 1))
+	isPreferred := func(choice successorChoice) bool { return !choice.isRemote && choice.headroom >= minHeadroom }
+	if !slices.ContainsFunc(choices, isPreferred) {
+		return choices
+	}
+	return slices.DeleteFunc(choices, func(choice successorChoice) bool { return !isPreferred(choice) })
+}
+
+// hasAnsweredSince reports whether the last capacity of gateway has arrived at start or later.
+func (planner *transferPlanner) hasAnsweredSince(gateway model.IncarnationID, start time.Duration) bool {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	known := planner.candidates[gateway]
+	return known != nil && known.reportedAt >= start
 }
 
 // hasCandidate reports whether gateway has answered a query for its capacity.

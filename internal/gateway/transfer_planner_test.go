@@ -17,11 +17,11 @@ func commitTransfers(plan transferPlan, capacities map[model.IncarnationID]*ovga
 	planner, counts := newTransferPlanner(), successorCounts{}
 	planner.setPlan("test", plan, now)
 	for gateway, capacity := range capacities {
-		planner.applyCapacity(gateway, capacity, now)
+		planner.applyCapacity(gateway, "", capacity, now)
 	}
-	planner.applyCapacity(99, &ovgatev1.TransferCapacity{FreeSessionCount: 1000}, now-2*capacityLifetime)
+	planner.applyCapacity(99, "", &ovgatev1.TransferCapacity{FreeSessionCount: 1000}, now-2*capacityLifetime)
 	for index := range sessionCount {
-		if successor, _ := planner.selectSuccessor([]string{"a", "b"}[index%2], sessionCount, now); successor != 0 {
+		if successor, _ := planner.selectSuccessor(sessionHost{name: []string{"a", "b"}[index%2]}, sessionCount, now); successor != 0 {
 			counts[successor]++
 			planner.finishTransfer(successor, true, now)
 		}
@@ -50,6 +50,39 @@ func TestPlannerSelectsSuccessors(t *testing.T) {
 	// The bounds are more than 10 standard deviations away.
 	if counts := commitTransfers(transferPlan{}, capacities{1: {FreeSessionCount: 45000}, 2: {FreeSessionCount: 15000}}, 10000); counts[1] < 7000 || counts[1] > 8000 {
 		t.Errorf("the successors get %v, expected three quarters for the first", counts)
+	}
+}
+
+func TestPlannerKeepsSessionsInTheirZoneUntilItsHeadroomIsUsed(t *testing.T) {
+	const local, capacity, now = 1, 1000, time.Minute
+	planner := newTransferPlanner()
+	planner.setPlan("test", transferPlan{}, now)
+	for gateway, zone := range map[model.IncarnationID]string{local: "a", 2: "b", 3: "c"} {
+		planner.applyCapacity(gateway, zone, &ovgatev1.TransferCapacity{FreeSessionCount: capacity, SessionCapacity: capacity}, now)
+	}
+	remoteCount := 0
+	for index := range capacity {
+		successor, _ := planner.selectSuccessor(sessionHost{"host", "a"}, 2*capacity, now)
+		if successor == 0 || successor != local && index < capacity/4 {
+			t.Fatalf("session %d goes to %d, expected a successor, and %d for the first %d", index, successor, local, capacity/4)
+		}
+		if planner.finishTransfer(successor, true, now); successor != local {
+			remoteCount++
+		}
+	}
+	if remoteCount < capacity/2 {
+		t.Errorf("%d sessions have left the zone, expected at least %d", remoteCount, capacity/2)
+	}
+}
+
+func TestPlannerDropsAnEndedCandidate(t *testing.T) {
+	const now = time.Minute
+	planner := newTransferPlanner()
+	planner.setPlan("test", transferPlan{}, now)
+	planner.applyCapacity(1, "", &ovgatev1.TransferCapacity{FreeSessionCount: 10}, now)
+	planner.removeCandidates(func(gateway model.IncarnationID) bool { return gateway == 1 })
+	if successor, _ := planner.selectSuccessor(sessionHost{}, 1, now); successor != 0 {
+		t.Errorf("the successor is %d, expected none", successor)
 	}
 }
 
@@ -82,8 +115,8 @@ func TestFailedAttemptsKeepTheSessionsWaitingForTheirRetries(t *testing.T) {
 	}
 	expectTransferring(time.Second, true)
 	expectTransferring(4*time.Second, false)
-	planner.applyCapacity(1, &ovgatev1.TransferCapacity{FreeSessionCount: 1000}, start)
-	successor, _ := planner.selectSuccessor("a", 100, start)
+	planner.applyCapacity(1, "", &ovgatev1.TransferCapacity{FreeSessionCount: 1000}, start)
+	successor, _ := planner.selectSuccessor(sessionHost{name: "a"}, 100, start)
 	expectTransferring(4*time.Second, true)
 	planner.finishTransfer(successor, false, start+4*time.Second)
 	expectTransferring(45*time.Second, true)
@@ -94,9 +127,9 @@ func TestUrgentPlanIgnoresTheWindow(t *testing.T) {
 	for isUrgent, expected := range map[bool]int{false: minTransferWindow, true: maxTransferWindow} {
 		planner := newTransferPlanner()
 		planner.setPlan("test", transferPlan{isUrgent: isUrgent}, 0)
-		planner.applyCapacity(1, &ovgatev1.TransferCapacity{FreeSessionCount: 10000}, 0)
+		planner.applyCapacity(1, "", &ovgatev1.TransferCapacity{FreeSessionCount: 10000}, 0)
 		for range 5000 {
-			planner.selectSuccessor("a", 5000, 0)
+			planner.selectSuccessor(sessionHost{name: "a"}, 5000, 0)
 		}
 		if planner.pendingCount != expected {
 			t.Errorf("isUrgent %t: %d transfers are pending, expected %d", isUrgent, planner.pendingCount, expected)

@@ -4,14 +4,13 @@ import (
 	"slices"
 
 	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/model"
 )
 
 const (
 	// localOfferCount offers prefer the VM's zone: the session's own, and the one of its fallback ticket.
 	// The last offer serves a client that cannot reach that zone.
 	localOfferCount = 2
-	// minHeadroomRatio is the share of the other zones' mean headroom below which a gateway is not preferred.
-	minHeadroomRatio = 0.75
 )
 
 // findTargetZone returns the zone of the VM that a session tries first, or "".
@@ -33,7 +32,7 @@ func narrowByZone(candidates, selected []*Gateway, vmZone string) []*Gateway {
 	if len(selected) < localOfferCount && slices.ContainsFunc(candidates, isLocal) {
 		// A gateway without a zone may be in the VM's, and keeps its share while zones are introduced.
 		isRemote := func(gateway *Gateway) bool { return gateway.getZone() != "" && !isLocal(gateway) }
-		minHeadroom := minHeadroomRatio * computeMeanHeadroom(candidates, isRemote)
+		minHeadroom := model.MinHeadroomRatio * computeMeanHeadroom(candidates, isRemote)
 		if preferred, isNarrowed := narrowCandidates(candidates, func(gateway *Gateway) bool {
 			return !isRemote(gateway) && gateway.getHeadroom() >= minHeadroom
 		}); isNarrowed {
