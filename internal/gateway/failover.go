@@ -43,6 +43,7 @@ const (
 var (
 	errRecoveryPending = errors.New("the gateway is already recovering the session")
 	errNoVerdict       = errors.New("the session's gateway has not been declared dead")
+	errRetired         = finalError{errors.New("the session's gateway has transferred or ended it before its exit")}
 )
 
 // finalError is a refusal that every gateway would repeat.
@@ -223,6 +224,10 @@ func (inc *incarnation) recoverSession(conn *clientleg.Conn, client netip.AddrPo
 	defer exchange.closeExchange()
 	if err := exchange.readRecord(ctx, plan); err != nil {
 		return err
+	}
+	// A session whose guest has closed moves or ends without a claim, so its record stays. The client's search finds it.
+	if plan.HasBothFins() && inc.mesh.HasRetired(plan.Record.Holder) && inc.mesh.HasRetired(model.IncarnationID(attach.Failover.LostHolder)) {
+		return errRetired
 	}
 	start, end, err := plan.PlanResend()
 	if err != nil {

@@ -67,6 +67,34 @@ func requireFinalRefusal(t *testing.T, name string, answer frame.Frame, expected
 	}
 }
 
+// Such a session moves without a claim, so the agent's record still names its first gateway.
+func TestClosedSessionThatHasMovedIsNotRecoveredAgain(t *testing.T) {
+	t.Parallel()
+	cluster := startFleet(t, 3)
+	session, request, _ := openFailoverSession(t, cluster)
+	cluster.RunOvgate("gateway", "drain", "gateway-2")
+	_, err := session.conn.Write(frame.AppendOffset(nil, frame.TypeFin, 0))
+	requireSuccess(t, err)
+	for received := (frame.Frame{}); received.Type != frame.TypeEnd; {
+		received, err = frame.ReadControl(session.conn, frame.TypeEnd, frame.TypeFin, frame.TypeAck, frame.TypeWitnesses, frame.TypeHeartbeat)
+		requireSuccess(t, err)
+	}
+	retireGateway(t, cluster, "gateway-0")
+	cluster.RunOvgate("gateway", "undrain", "gateway-2")
+	request.HasSentFin = true
+	var answer frame.Frame
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		var denied ovgatev1.Denied
+		answer = session.requestFailover(cluster.GetNodeFlag("gateway-2", "listen"), request, 1, nil)
+		if answer.Type == frame.TypeDenied && proto.Unmarshal(answer.Payload, &denied) == nil && !denied.IsFinal {
+			return fmt.Errorf("gateway-2 defers the failover: %s", denied.FailoverError)
+		}
+		return nil
+	})
+	requireFinalRefusal(t, "moved session", answer, "before its exit")
+	session.attachAt(cluster.GetNodeFlag("gateway-1", "listen"), 2)
+}
+
 func TestOnlyTheOwnerRecoversASessionOfADeadGateway(t *testing.T) {
 	t.Parallel()
 	cluster := startFleet(t, 2)

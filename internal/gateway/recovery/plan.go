@@ -111,6 +111,9 @@ func (plan *Plan) AddAnswer(query model.FailoverQuery, record model.FailoverResu
 	return isComplete
 }
 
+// HasBothFins reports whether the client and the guest have ended their streams.
+func (plan *Plan) HasBothFins() bool { return plan.hasGuestFin && plan.request.HasSentFin }
+
 // PlanResend returns the part of the client's stream that BuildSnapshot needs. It fails if the client's offsets contradict the agent's record.
 func (plan *Plan) PlanResend() (start, end frame.Offset, err error) {
 	request, progress := plan.request, plan.Record.Progress
