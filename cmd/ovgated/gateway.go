@@ -39,6 +39,7 @@ running one that has the same credentials and --cluster-listen. If that fails, t
 			options.OnReplaced = func(sessionCount int) {
 				background.ReportSuccess(fmt.Sprintf("process %d has replaced the gateway process, and has %d sessions", os.Getpid(), sessionCount))
 			}
+			options.OnReplacementFailed = background.ReportFailure
 			config.StartLogSpool()
 			return gateway.Run(command.Context(), config, options)
 		},

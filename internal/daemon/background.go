@@ -6,10 +6,14 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/pflag"
 )
+
+// failurePrefix begins the report of ReportFailure.
+const failurePrefix = "failed: "
 
 // Background runs the present command again as a detached process, and waits for that one's report. An
 // intermediate process starts it and exits, so that it becomes a child of the init system. Only then does
@@ -47,9 +51,14 @@ func (background *Background) Start(output io.Writer) error {
 	if writer.Close(); err != nil {
 		return fmt.Errorf("start the background process: %w", err)
 	}
-	if size, _ := io.Copy(output, reader); size == 0 {
+	report, _ := io.ReadAll(reader)
+	if len(report) == 0 {
 		return errors.New("the background process has ended early")
 	}
+	if message, isFailure := strings.CutPrefix(string(report), failurePrefix); isFailure {
+		return errors.New(strings.TrimSpace(message))
+	}
+	_, _ = output.Write(report) // The process has taken over nevertheless.
 	return nil
 }
 
@@ -70,7 +79,14 @@ func (background *Background) WaitUntilDetached() {
 }
 
 // ReportSuccess ends the Start that has created this process, if one has.
-func (background *Background) ReportSuccess(line string) {
+func (background *Background) ReportSuccess(line string) { background.sendReport(line) }
+
+// ReportFailure makes that Start return err while this process still runs.
+func (background *Background) ReportFailure(err error) {
+	background.sendReport(failurePrefix + err.Error())
+}
+
+func (background *Background) sendReport(line string) {
 	if background.reportDescriptor != 0 {
 		pipe := os.NewFile(uintptr(background.reportDescriptor), "report")
 		_, _ = fmt.Fprintln(pipe, line) // The first process may have been interrupted.

@@ -61,6 +61,8 @@ type Options struct {
 	Replace bool
 	// OnReplaced, unless it is nil, follows that with the number of sessions that the process then has.
 	OnReplaced func(sessionCount int)
+	// OnReplacementFailed, unless it is nil, takes the failure of a process that drains its sessions before Run returns that error.
+	OnReplacementFailed func(err error)
 
 	TunnelInterceptor tunnel.Interceptor
 	FeedInterceptor   feed.Interceptor

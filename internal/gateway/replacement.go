@@ -150,6 +150,9 @@ func (inc *incarnation) runReplacements(ctx, drainContext context.Context, liste
 		listeners.closeClientPort()
 		inc.service.closeListeners()
 		inc.service.drain()
+		if count := inc.gate.getStatus().sessionCount; count > 0 && inc.options.OnReplacementFailed != nil {
+			inc.options.OnReplacementFailed(fmt.Errorf("process %d has not replaced the gateway process, and drains %d sessions: %w", os.Getpid(), count, inc.replacementErr))
+		}
 		return
 	} else {
 		workers.Go(func() { _ = inc.receiveStores() })

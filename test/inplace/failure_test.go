@@ -157,6 +157,47 @@ func TestFailureHalfway(t *testing.T) {
 	}
 }
 
+func TestBackgroundUpgradeReturnsWhileItsTerminatedProcessDrains(t *testing.T) {
+	s := startSite(t, 1)
+	clients := s.openEchoClients(s.publishPort("server", harness.EchoPort), 5)
+	s.holdReplacement()
+	log, err := os.Create(filepath.Join(s.Directory, "logs", "background.log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	command := s.newGatewayCommand("--background")
+	command.Stderr = log
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	waitForLog(t, log.Name(), "event=session_adopt")
+	pid := findDetachedProcess(t, log.Name())
+	t.Cleanup(func() { _ = syscall.Kill(pid, syscall.SIGKILL) })
+	signalProcess(t, pid, syscall.SIGTERM)
+	waitForLog(t, log.Name(), "has not replaced the gateway process, and drains")
+	if err := command.Wait(); err == nil {
+		t.Error("the command has succeeded, expected a failure")
+	}
+	requireEchoes(t, clients)
+}
+
+// findDetachedProcess returns the process of --background whose stderr is logPath.
+func findDetachedProcess(t *testing.T, logPath string) (pid int) {
+	t.Helper()
+	paths, _ := filepath.Glob("/proc/[0-9]*/fd/2")
+	for _, path := range paths {
+		if target, _ := os.Readlink(path); target == logPath {
+			arguments, _ := os.ReadFile(filepath.Join(filepath.Dir(path), "..", "cmdline"))
+			if _, err := fmt.Sscanf(path, "/proc/%d/", &pid); err == nil && strings.Contains(string(arguments), "--background=false") {
+				return pid
+			}
+		}
+	}
+	t.Fatalf("no detached process writes to %s", logPath)
+	return 0
+}
+
 // The successor kills a predecessor that stays frozen, so this one continues right after its verdict.
 func TestPredecessorThatOutlivesItsVerdictExits(t *testing.T) {
 	s := startSite(t, 1)
