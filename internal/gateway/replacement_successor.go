@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/daemon"
@@ -35,6 +36,8 @@ type predecessor struct {
 	closeDescriptors func()
 	// standbyDeadline bounds the registration and the checks that follow it.
 	standbyDeadline time.Time
+	// queries limits the requests of checkStandby.
+	queries rate.Sometimes
 }
 
 // getIncarnation returns zero for nil.
@@ -96,7 +99,7 @@ func (p *process) inheritService() error {
 	offer, settings, s := message.GetOffer(), p.config.Public, &p.service
 	p.pendingPredecessor = &predecessor{
 		channel: channel, offer: offer, descriptors: descriptors, closeDescriptors: sync.OnceFunc(func() { handover.CloseAll(descriptors) }),
-		standbyDeadline: time.Now().Add(standbyTimeout),
+		standbyDeadline: time.Now().Add(standbyTimeout), queries: rate.Sometimes{Interval: capacityInterval},
 	}
 	switch {
 	case err != nil:
@@ -188,8 +191,11 @@ func (inc *incarnation) checkStandby() error {
 	if !inc.mesh.IsHeard(inc.mesh.GetPeer(inc.predecessor.getIncarnation())) {
 		return errors.New("it does not hear the running process")
 	}
-	for _, name := range inc.predecessor.offer.AnsweringHosts {
-		if !inc.isHostAnswering(name) {
+	previous := inc.predecessor
+	for _, name := range previous.offer.AnsweringHosts {
+		// The host may have stopped since the offer.
+		if inc.mesh.GetHost(name) != nil && !inc.isHostAnswering(name) && !inc.planner.isHostSilentAt(previous.getIncarnation(), name) {
+			previous.queries.Do(func() { inc.queryCapacity(previous.getIncarnation()) })
 			return fmt.Errorf("host %s does not answer on %s and the next %d UDP ports; a firewall must pass them", name, inc.registration.Endpoint, len(inc.loops))
 		}
 	}

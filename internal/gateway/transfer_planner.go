@@ -228,6 +228,14 @@ func (planner *transferPlanner) hasAnsweredSince(gateway model.IncarnationID, st
 	return known != nil && known.reportedAt >= start
 }
 
+// isHostSilentAt reports whether the last capacity of gateway says that the named host does not answer it.
+func (planner *transferPlanner) isHostSilentAt(gateway model.IncarnationID, host string) bool {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	known := planner.candidates[gateway]
+	return known != nil && slices.Contains(known.silentHosts, host)
+}
+
 // hasCandidate reports whether gateway has answered a query for its capacity.
 func (planner *transferPlanner) hasCandidate(gateway model.IncarnationID) bool {
 	planner.mutex.Lock()

@@ -157,6 +157,15 @@ func TestFailureHalfway(t *testing.T) {
 	}
 }
 
+func TestUpgradeRightAfterAHostHasStopped(t *testing.T) {
+	s := startSite(t, 1, "--host", "host-0")
+	session := s.OpenEchoSession("server", gatewayName)
+	s.RunSim("node", "kill", "host-1")
+	s.replaceGateway()
+	waitForExit(t, s.node.PID)
+	harness.RequireEcho(t, session)
+}
+
 func TestBackgroundUpgradeReturnsWhileItsTerminatedProcessDrains(t *testing.T) {
 	s := startSite(t, 1)
 	clients := s.openEchoClients(s.publishPort("server", harness.EchoPort), 5)
