@@ -54,3 +54,5 @@ The static blocks left four ways into another VM, none of which 19bcf43 had.
 ## Tests
 
 `internal/cli/sshconfig` compares all of `ssh -G` before and after, for eight ways to save one file, and asks libssh 0.10, paramiko 2.12 and Net::SSH 7.0. The parser of go-git (kevinburke/ssh_config 1.2.0) was checked once, outside the tests.
+
+`--share-connections` was removed later, and the check of overridden proxies now considers only the present command's host: see [ssh-master-guard.md](ssh-master-guard.md) and [bugs/ssh-later-proxy-fails-every-vm.md](bugs/ssh-later-proxy-fails-every-vm.md).

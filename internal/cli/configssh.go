@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -20,7 +19,7 @@ import (
 
 func (app *application) newConfigSSHCommand() *cobra.Command {
 	var path string
-	var isDryRun, isRemoval, sharesConnections bool
+	var isDryRun, isRemoval bool
 	var check legacyCheck
 	command := &cobra.Command{
 		Use:   "config-ssh",
@@ -30,10 +29,7 @@ as it is. The blocks also list each alias whose HostName is VM.ovgate, so run th
 after you add, change or remove one.
 
 The hosts of the blocks share no connection (ControlMaster), since ssh cannot tell which tenant a
-command selects. 'ovgate ssh' can, and shares them. --share-connections is right only if you select
-the tenant and the cluster with 'ovgate login' and this command alone: never with OVGATE_TOKEN,
-OVGATE_CONFIG, an edit of ovgate's file, a proxy or HostName on the command line of ssh, or a proxy
-that you have added since this command. Otherwise a command can run in another tenant's VM.`,
+command selects. 'ovgate ssh' can, and shares them.`,
 		Example: `  ovgate config-ssh
   scp report.pdf alice@web-1.ovgate:
   ovgate config-ssh --dry-run`,
@@ -42,13 +38,12 @@ that you have added since this command. Otherwise a command can run in another t
 			if check.scope != "" || check.encodedPath != "" {
 				return check.run()
 			}
-			return app.runConfigSSH(path, isDryRun, isRemoval, sharesConnections)
+			return app.runConfigSSH(path, isDryRun, isRemoval)
 		},
 	}
 	command.Flags().StringVar(&path, "ssh-config", "", "OpenSSH configuration `FILE` (default ~/.ssh/config)")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "print the new content of the file and change nothing")
 	command.Flags().BoolVar(&isRemoval, "remove", false, "remove the blocks")
-	command.Flags().BoolVar(&sharesConnections, "share-connections", false, "let ControlMaster share connections, if only 'ovgate login' and this command select your tenant")
 	command.Flags().StringVar(&check.scope, "check-scope", "", "")
 	command.Flags().StringVar(&check.host, "check-alias", "", "")
 	command.Flags().StringVar(&check.encodedPath, "alias-file", "", "")
@@ -86,15 +81,7 @@ func getSSHHome() string {
 	return ""
 }
 
-// getSSHScope accepts a missing configuration file, since the blocks may be written before the first login.
-func (app *application) getSSHScope() sshconfig.Scope {
-	config, _ := app.loadConfig()
-	path, _ := app.getConfigPath()
-	path, _ = filepath.Abs(path)
-	return sshconfig.Scope{ConfigPath: path, Token: config.Token, Tenant: cmp.Or(app.tenant, config.Tenant)}
-}
-
-func (app *application) runConfigSSH(path string, isDryRun, isRemoval, sharesConnections bool) error {
+func (app *application) runConfigSSH(path string, isDryRun, isRemoval bool) error {
 	if path == "" {
 		home, err := os.UserHomeDir()
 		if err != nil {
@@ -116,9 +103,7 @@ func (app *application) runConfigSSH(path string, isDryRun, isRemoval, sharesCon
 	}
 	updated, err := sshconfig.RemoveBlocks(string(current))
 	if !isRemoval {
-		updated, err = sshconfig.WriteBlocks(string(current), sshconfig.Options{
-			Home: getSSHHome(), Path: path, Command: command, Scope: app.getSSHScope(), SharesConnections: sharesConnections,
-		})
+		updated, err = sshconfig.WriteBlocks(string(current), sshconfig.Options{Home: getSSHHome(), Path: path, Command: command})
 	}
 	if err != nil {
 		return newFailure(codeInvalidConfig, "correct the file and run the command again", "%s: %v", path, err)

@@ -47,14 +47,13 @@ and received every byte of stdin that was read.`,
 			if halfCloseTimeout < 0 {
 				return newUsageError("--half-close-timeout is %v, expected zero or more", halfCloseTimeout)
 			}
-			if sshConfigPath != "" {
-				if err := sshconfig.CheckProxies(getSSHHome(), sshConfigPath); err != nil {
-					return newFailure(codeInvalidConfig, "run 'ovgate config-ssh' again", "%v", err)
-				}
-				// The blocks pass the HostName, which ssh has converted to lower case.
-				target.IgnoresCase = true
-			}
+			// The blocks pass the HostName, which ssh has converted to lower case.
+			target.IgnoresCase = sshConfigPath != ""
+			var proxy *sshProxy
 			if isSSHHost {
+				if proxy = app.newSSHProxy(); proxy != nil && target.IgnoresCase {
+					target.Name = proxy.client.RestoreCase(getSSHHome(), sshConfigPath, target.Name)
+				}
 				target.Name = strings.TrimSuffix(target.Name, sshconfig.HostSuffix)
 			}
 			halfClose := relay.HalfClose{Timeout: halfCloseTimeout, EndsInput: command.Flags().Changed("half-close-timeout")}
@@ -62,14 +61,19 @@ and received every byte of stdin that was read.`,
 				halfClose = relay.TerminalHalfClose
 			}
 			return app.runWithQueuedMessages(func() error {
-				return app.runConnect(command.Context(), target, halfClose, isSSHHost)
+				if sshConfigPath != "" {
+					if err := sshconfig.CheckProxies(getSSHHome(), sshConfigPath, arguments[0]); err != nil {
+						return proxy.reportFailure(newFailure(codeInvalidConfig, "run 'ovgate config-ssh' again", "%v", err))
+					}
+				}
+				return proxy.reportFailure(app.runConnect(command.Context(), target, halfClose, isSSHHost, proxy))
 			})
 		},
 	}
 	command.Flags().DurationVar(&halfCloseTimeout, "half-close-timeout", 5*time.Second,
 		"after the guest's stream has ended, send EOF once stdin has been idle for this long; 0 waits for its end; without the flag, the timeout resets the session instead, a Linux guest that has only half-closed is awaited, and a terminal exits at once")
 	command.Flags().BoolVar(&isSSHHost, "ssh-host", false, "TARGET is an SSH host name: remove its suffix "+sshconfig.HostSuffix)
-	command.Flags().StringVar(&sshConfigPath, "ssh-config", "", "fail if the blocks of config-ssh in this OpenSSH configuration `FILE` override another proxy")
+	command.Flags().StringVar(&sshConfigPath, "ssh-config", "", "fail if the blocks of config-ssh in this OpenSSH configuration `FILE` override another proxy for TARGET")
 	return command
 }
 
@@ -86,7 +90,7 @@ func (app *application) getClientTimeout() time.Duration {
 	return cmp.Or(app.clientTimeout, client.DefaultClientTimeout)
 }
 
-func (app *application) runConnect(ctx context.Context, target client.Target, halfClose relay.HalfClose, isSSHHost bool) error {
+func (app *application) runConnect(ctx context.Context, target client.Target, halfClose relay.HalfClose, isSSHHost bool, proxy *sshProxy) error {
 	app.opensOneSession = true
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -94,8 +98,15 @@ func (app *application) runConnect(ctx context.Context, target client.Target, ha
 	if err != nil {
 		return err
 	}
-	dialer, err := app.newClient()
+	config, err := app.loadConfig()
 	if err != nil {
+		return err
+	}
+	dialer, err := app.newClientWithConfig(config)
+	if err != nil {
+		return err
+	}
+	if err := proxy.checkControlPath(app.getSSHScope(config, target.Name)); err != nil {
 		return err
 	}
 	conn, err := local.Dial(ctx, dialer, target)
@@ -115,6 +126,11 @@ func (app *application) runConnect(ctx context.Context, target client.Target, ha
 			}
 		}
 	}
+	if err := proxy.beginSession(signals); err != nil {
+		conn.Abort()
+		return err
+	}
+	defer proxy.endSession()
 	result := make(chan error, 1)
 	go func() { result <- local.Relay(conn) }()
 	select {
@@ -139,6 +155,7 @@ func (app *application) runConnect(ctx context.Context, target client.Target, ha
 			return exitStatus(128 + int(syscall.SIGHUP))
 		}
 		conn.Abort()
+		proxy.endSession()
 		return raiseSignal(received.(syscall.Signal))
 	}
 }

@@ -88,8 +88,10 @@ func classifyError(err error) *failure {
 }
 
 func (app *application) printError(err error) {
-	fmt.Fprintln(app.Err, "ovgate:", flattenText(classifyError(err).Error()))
+	fmt.Fprintln(app.Err, formatError(err))
 }
+
+func formatError(err error) string { return "ovgate: " + flattenText(classifyError(err).Error()) }
 
 // flattenText returns text as one line without control characters, so that text from a server or
 // another user cannot drive the terminal.

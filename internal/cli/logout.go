@@ -9,7 +9,6 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/cli/sshconfig"
 	"github.com/ovgate/ovgate/internal/cli/sso"
 )
 
@@ -46,7 +45,7 @@ func (app *application) runLogout(ctx context.Context, keepsSessions bool) error
 		return err
 	}
 	config.Token = ""
-	if err := cmp.Or(config.Save(path), file.Replace(ctx, nil), sshconfig.RemoveControlSockets(getSSHHome(), app.getSSHScope().ConfigPath)); err != nil {
+	if err := cmp.Or(config.Save(path), file.Replace(ctx, nil)); err != nil {
 		return err
 	}
 	return app.printResult(&ovgatev1.LogoutResponse{}, "logged out; %s", result)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -15,11 +14,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/internal/cli/sshconfig"
 )
 
-// sshOptionsWithValue has the letters of the options of ssh that take a value.
-const sshOptionsWithValue = "BDEFIJLOPQRSWbceilmopw"
+const stepInstallSSH = "install the OpenSSH client"
 
 // vmNamePattern admits nothing that ssh or a shell would interpret.
 var vmNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
@@ -61,7 +60,7 @@ func moveSSHOptions(root *cobra.Command, arguments []string) []string {
 		word, count := words[0], 1
 		name, isLong := strings.CutPrefix(word, "--")
 		flag := root.PersistentFlags().Lookup(name)
-		if isLong && flag != nil && flag.NoOptDefVal == "" || !isLong && strings.IndexAny(word, sshOptionsWithValue) == len(word)-1 {
+		if isLong && flag != nil && flag.NoOptDefVal == "" || !isLong && sshconfig.TakesNextArgument(word) {
 			count = min(2, len(words))
 		}
 		// ssh has no -h, and its -o needs a keyword with a value.
@@ -105,35 +104,17 @@ func (app *application) buildSSHArguments(destination string, extra []string) ([
 	if separator > 0 {
 		arguments = append(arguments, "-l", destination[:separator])
 	}
-	arguments = append(append(arguments, vm+sshconfig.HostSuffix), extra...)
-	if _, err := app.loadConfig(); err != nil {
+	config, err := app.loadConfig()
+	if err != nil {
 		return nil, err
 	}
-	return append(app.getSSHScope().ListSharingOptions(arguments, vm), arguments...), nil
+	return app.getSSHScope(config, vm).ReplaceControlPath(getSSHHome(), append(arguments, vm+sshconfig.HostSuffix), extra), nil
 }
 
-// runSSH returns the exit status of ssh, and passes on the signals that would end this process.
-func (app *application) runSSH(arguments []string) error {
-	ssh := exec.Command("ssh", arguments...)
-	ssh.Stdin, ssh.Stdout, ssh.Stderr = app.In, app.Out, app.Err
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, listTerminationSignals()...)
-	defer signal.Stop(signals)
-	if err := ssh.Start(); err != nil {
-		return newFailure(codeLocal, "install the OpenSSH client", "%v", err)
-	}
-	result := make(chan error, 1)
-	go func() { result <- ssh.Wait() }()
-	for {
-		select {
-		case received := <-signals:
-			_ = ssh.Process.Signal(received) // It fails if ssh has just exited.
-		case err := <-result:
-			if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-				return exitStatus(exit.ExitCode() & 0xff)
-			}
-			return err
-		}
+// getSSHScope returns the scope of this run's session with vm.
+func (app *application) getSSHScope(config client.Config, vm string) sshconfig.Scope {
+	return sshconfig.Scope{
+		Token: config.Token, Tenant: cmp.Or(app.tenant, config.Tenant), VM: vm, Failover: config.Failover, ClientTimeout: app.getClientTimeout(),
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -133,36 +134,50 @@ func TestSharedSSHConnectionsStayInTheirTenant(t *testing.T) {
 	_, err = fmt.Fprintf(file, "ControlMaster auto\nControlPersist 10\nControlPath \"%s/%%C\"\n", sockets)
 	check(t, errors.Join(err, file.Close()))
 
-	// With ControlPersist, ssh discards the stderr of its ProxyCommand.
-	const proxyFailure = "Connection closed by"
-	checkSharing := func(isShared, followsEnvironment bool, newCommand func(tenant string) *exec.Cmd) {
+	const proxyFailure = "ovgate: not_found: "
+	checkSharing := func(isShared bool, newCommand func(tenant string) *exec.Cmd) {
 		t.Helper()
 		if first, second := runProgram(t, newCommand("demo")), runProgram(t, newCommand("demo")); (first == second) != isShared {
 			t.Errorf("two commands used the connections %q and %q, expected a shared one: %t", first, second, isShared)
 		}
 		_, err := harness.Run(newCommand("staging"))
 		expectFailure(t, err, proxyFailure)
-		if followsEnvironment {
-			withToken := newCommand("demo")
-			withToken.Env = append(withToken.Env, stagingToken)
-			_, err = harness.Run(withToken)
-			expectFailure(t, err, proxyFailure)
-		}
+		withToken := newCommand("demo")
+		withToken.Env = append(withToken.Env, stagingToken)
+		_, err = harness.Run(withToken)
+		expectFailure(t, err, proxyFailure)
 	}
-	checkSharing(true, true, func(tenant string) *exec.Cmd {
-		return cluster.NewOvgateCommand("ssh", "--tenant", tenant, "Box", "-F", server.ClientConfigFile, "echo $SSH_CONNECTION")
-	})
-	newPlainCommand := func(tenant string, flags ...string) *exec.Cmd {
-		content := cluster.RunOvgate(append([]string{"config-ssh", "--tenant", tenant, "--ssh-config", server.ClientConfigFile, "--dry-run"}, flags...)...)
-		// OpenSSH takes the home directory from the password database.
+	// Each variant has its own socket, so that none uses the connection of another.
+	for _, options := range [][]string{nil, {"-S", sockets + "/flag-%r@%h"}, {"-TS", "none", "-S" + sockets + "/last"}} {
+		checkSharing(true, func(tenant string) *exec.Cmd {
+			return cluster.NewOvgateCommand(slices.Concat([]string{"ssh", "--tenant", tenant, "Box", "-F", server.ClientConfigFile}, options, []string{"echo $SSH_CONNECTION"})...)
+		})
+	}
+	newPlainCommand := func(tenant, prefix string, options ...string) *exec.Cmd {
 		path := filepath.Join(sockets, tenant)
-		check(t, os.WriteFile(path, []byte(strings.ReplaceAll(content, "~/.ssh/", "./")), 0o600))
-		command := cluster.NewCommand("ssh", "-F", path, server.HostName, "echo $SSH_CONNECTION")
+		check(t, os.WriteFile(path, []byte(prefix+cluster.RunOvgate("config-ssh", "--tenant", tenant, "--ssh-config", server.ClientConfigFile, "--dry-run")), 0o600))
+		command := cluster.NewCommand("ssh", slices.Concat([]string{"-F", path}, options, []string{server.HostName, "echo $SSH_CONNECTION"})...)
 		command.Dir = sockets
 		return command
 	}
-	checkSharing(true, false, func(tenant string) *exec.Cmd { return newPlainCommand(tenant, "--share-connections") })
-	checkSharing(false, true, func(tenant string) *exec.Cmd { return newPlainCommand(tenant) })
+	checkSharing(false, func(tenant string) *exec.Cmd { return newPlainCommand(tenant, "") })
+	checkSharing(false, func(tenant string) *exec.Cmd { return newPlainCommand(tenant, "ControlPath ./above-the-block\n") })
+	// Ansible passes these options.
+	checkSharing(false, func(tenant string) *exec.Cmd {
+		return newPlainCommand(tenant, "", "-C", "-o", "ControlMaster=auto", "-o", "ControlPersist=60s", "-o", `ControlPath="./ansible"`)
+	})
+	// A handwritten proxy, behind a shell that stays its parent.
+	checkSharing(false, func(tenant string) *exec.Cmd {
+		return newPlainCommand(tenant, "", "-S", "./wrapped", "-o", fmt.Sprintf("ProxyCommand=sh -c '%s connect --tenant %s --ssh-host %%n %%p; true'", harness.GetBinary(t, "ovgate"), tenant))
+	})
+	_, err = harness.Run(newPlainCommand("demo", "", "-o", "ControlMaster=yes", "-S", "./required"))
+	expectFailure(t, err, "ovgate: invalid_config: ssh would start a master connection")
+	harness.WaitUntil(t, ioTimeout, func() error {
+		if _, err := os.Lstat(filepath.Join(sockets, "ansible")); err == nil {
+			return errors.New("the ControlPath exists after its sessions, expected no file")
+		}
+		return nil
+	})
 }
 
 func TestSSHRefusesToOverrideAProxyThatWasAddedLater(t *testing.T) {
@@ -175,6 +190,9 @@ func TestSSHRefusesToOverrideAProxyThatWasAddedLater(t *testing.T) {
 	check(t, errors.Join(err, os.WriteFile(path, append(content, "Host box.staging.ovgate\nHostName box.ovgate\nProxyCommand sh -c 'echo own proxy >&2'\n"...), 0o600)))
 	_, err = harness.Run(cluster.NewCommand("ssh", "-F", path, "box.staging.ovgate", "true"))
 	expectFailure(t, err, "invalid_config: the blocks of config-ssh may override")
+	// No name of that section leads to the VM web.
+	_, err = harness.Run(cluster.NewCommand("ssh", "-F", path, "web.ovgate", "true"))
+	expectFailure(t, err, "ovgate: not_found: ")
 	cluster.RunOvgate("config-ssh", "--ssh-config", path)
 	_, err = harness.Run(cluster.NewCommand("ssh", "-F", path, "box.staging.ovgate", "true"))
 	expectFailure(t, err, "own proxy")
@@ -205,19 +223,19 @@ func TestSSHAliasSharesNoConnectionAfterALogin(t *testing.T) {
 	const aliases = "Host database Box.ovgate\nHostName web.ovgate\nHost *\nControlMaster auto\nControlPersist 10\nControlPath ./shared-%%h\n"
 	check(t, os.WriteFile(path, fmt.Appendf(nil, aliases+"User root\nBatchMode yes\nIdentityFile %s\nUserKnownHostsFile %s\n", server.IdentityFile, server.KnownHostsFile), 0o600))
 	newCommand := func(tenant, host string) *exec.Cmd {
-		content := cluster.RunOvgate("config-ssh", "--tenant", tenant, "--ssh-config", path, "--dry-run", "--share-connections")
-		check(t, os.WriteFile(path, []byte(strings.ReplaceAll(content, "~/.ssh/", "./")), 0o600))
+		content := cluster.RunOvgate("config-ssh", "--tenant", tenant, "--ssh-config", path, "--dry-run")
+		check(t, os.WriteFile(path, []byte(content), 0o600))
 		command := cluster.NewCommand("ssh", "-F", path, host, "echo $SSH_CONNECTION")
 		command.Dir = directory
 		return command
 	}
 	// The VM Box has no SSH server.
 	for _, host := range []string{"database", "Box.ovgate"} {
-		if first, second := runProgram(t, newCommand("demo", host)), runProgram(t, newCommand("demo", host)); first != second {
-			t.Errorf("two commands for %s used the connections %q and %q, expected a shared one", host, first, second)
+		if first, second := runProgram(t, newCommand("demo", host)), runProgram(t, newCommand("demo", host)); first == second {
+			t.Errorf("two commands for %s used the connection %q, expected one for each", host, first)
 		}
 		_, err := harness.Run(newCommand("staging", host))
-		expectFailure(t, err, "Connection closed by")
+		expectFailure(t, err, "ovgate: not_found: ")
 	}
 }
 
@@ -226,11 +244,9 @@ func TestSSHSharesNoConnectionAfterALoginWithoutConfigSSH(t *testing.T) {
 	cluster := startLinuxVM(t)
 	cluster.RunOvgate("tenant", "create", "staging")
 	server, ovgate, config := cluster.StartSSHServer("Box"), harness.GetBinary(t, "ovgate"), filepath.Join(t.TempDir(), "config.yaml")
-	// OpenSSH takes the home directory from the password database, so each command gets a private mount of ~/.ssh.
-	sockets := t.TempDir()
+	socket := filepath.Join(createSocketDirectory(t), "socket")
 	run := func(input string, words ...string) (string, error) {
-		script := `directory=$(getent passwd "$(id -u)" | cut -d: -f6)/.ssh; mkdir -p "$directory"; mount --bind "$0" "$directory"; exec "$@"`
-		command := cluster.NewCommand("unshare", append([]string{"--mount", "sh", "-ec", script, sockets}, words...)...)
+		command := cluster.NewCommand(words[0], words[1:]...)
 		command.Stdin = strings.NewReader(input)
 		return harness.Run(command)
 	}
@@ -239,17 +255,17 @@ func TestSSHSharesNoConnectionAfterALoginWithoutConfigSSH(t *testing.T) {
 		_, err := run(token, ovgate, "login", "--config", config, "--token-stdin", "--broker", cluster.GetNodeFlag("control-0", "listen"))
 		check(t, err)
 	}
-	ssh := []string{"ssh", "-F", server.ClientConfigFile, "-oControlMaster=auto", "-oControlPersist=10", server.HostName, "echo $SSH_CONNECTION"}
+	ssh := []string{"ssh", "-F", server.ClientConfigFile, "-oControlMaster=auto", "-oControlPersist=10", "-oControlPath=" + socket, server.HostName, "echo $SSH_CONNECTION"}
 	logIn("demo")
-	cluster.RunOvgate("config-ssh", "--config", config, "--ssh-config", server.ClientConfigFile, "--share-connections")
+	cluster.RunOvgate("config-ssh", "--config", config, "--ssh-config", server.ClientConfigFile)
 	first, firstErr := run("", ssh...)
 	second, secondErr := run("", ssh...)
-	if err := errors.Join(firstErr, secondErr); err != nil || first != second {
-		t.Fatalf("two commands used the connections %q and %q with error %v, expected a shared one", first, second, err)
+	if err := errors.Join(firstErr, secondErr); err != nil || first == second {
+		t.Fatalf("two commands used the connections %q and %q with error %v, expected one for each", first, second, err)
 	}
 	logIn("staging")
 	_, err := run("", ssh...)
-	expectFailure(t, err, "Connection closed by")
+	expectFailure(t, err, "ovgate: not_found: ")
 }
 
 // The program is upgraded before its user runs config-ssh again.

@@ -16,36 +16,27 @@ const (
 	quoteExclusion = `"!*'*" !*'* !*'*`
 )
 
-// route is what the managed blocks set for a name. An empty field sets nothing.
+// route is what the managed blocks set for a name. The zero value sets nothing.
 type route struct {
-	controlPath controlPath
-	hostToken   string
+	// hostToken selects the VM in the ProxyCommand.
+	hostToken string
 }
 
-type controlPath uint8
+func (config *userConfig) findHostName(name string) string {
+	return strings.ReplaceAll(cmp.Or(config.findSetting("hostname", name).value, name), hostNameToken, name)
+}
 
-const (
-	controlPathOfUser controlPath = iota
-	controlPathNone
-	controlPathScoped
-)
-
-// findRoute takes a name or a pattern. ssh names a control socket after the HostName, so a name gets the
-// scope's sockets only if its HostName alone selects the VM.
+// findRoute takes a name or a pattern.
 func (config *userConfig) findRoute(name string) route {
-	hostName := strings.ReplaceAll(cmp.Or(config.findSetting("hostname", name).value, name), hostNameToken, name)
-	isVMName, hasVMHostName := strings.HasSuffix(name, HostSuffix), strings.HasSuffix(strings.ToLower(hostName), HostSuffix)
+	isVMName, hasVMHostName := strings.HasSuffix(name, HostSuffix), strings.HasSuffix(strings.ToLower(config.findHostName(name)), HostSuffix)
 	proxy := config.findSetting("proxycommand", name)
 	hasOwnProxy := proxy.isSpecificProxy() || !isVMName && proxy.value != "" && !strings.EqualFold(proxy.value, "none")
 	switch {
-	case hasOwnProxy && hasVMHostName && config.findSetting("controlpath", name).value == "":
-		// After a "Match final", ssh would match the block against the HostName.
-		return route{controlPath: controlPathNone}
 	case hasOwnProxy:
 	case hasVMHostName:
-		return route{controlPathScoped, hostNameToken}
+		return route{hostNameToken}
 	case isVMName:
-		return route{controlPathNone, OriginalHostToken}
+		return route{OriginalHostToken}
 	}
 	return route{}
 }
@@ -140,28 +131,15 @@ type Options struct {
 	// Home is the directory for which ssh has "~", and Path is that of the file with the blocks.
 	Home, Path string
 	Command    ConnectCommand
-	Scope      Scope
-	// SharesConnections gives the blocks the control sockets of Scope, which save a session and a key exchange for each command.
-	// It is off because a ControlPath cannot follow the environment or the command line, so a command may run in another
-	// tenant's VM. It suits a user who selects the tenant only with login and config-ssh (journal/static-ssh-blocks.md).
-	SharesConnections bool
 }
 
 // WriteBlocks returns content, which is that of the file at options.Path, with the managed blocks added or replaced.
 // It fails if they would override a proxy of the user's.
 func WriteBlocks(content string, options Options) (string, error) {
 	config, contents := readUserConfig(options.Home, options.Path, nil), map[block][]string{}
-	controlPaths := map[controlPath]string{controlPathNone: "none", controlPathScoped: "none"}
-	// A proxy in a Match section may lead any name to another tenant, whose connection would get the scope's socket.
-	if options.SharesConnections && !slices.ContainsFunc(config.settings, setting.isProxyInMatchSection) {
-		controlPaths[controlPathScoped] = options.Scope.formatControlPath(options.Home)
-	}
 	for _, section := range config.listSections() {
 		host := "Host " + strings.Join(section.patterns, " ") + section.exclusions
-		contents[firstBlock] = append(contents[firstBlock], host, "    ControlPath "+controlPaths[section.controlPath])
-		if section.hostToken == "" {
-			continue
-		}
+		contents[firstBlock] = append(contents[firstBlock], host, "    ControlPath none")
 		// In the last block, the proxy yields to one that the user adds later. It must not yield to a general one.
 		proxy := "    ProxyCommand " + options.Command.FormatProxyCommand(section.hostToken)
 		if slices.ContainsFunc(section.patterns, func(pattern string) bool { return config.findSetting("proxycommand", pattern).value != "" }) {
@@ -175,7 +153,7 @@ func WriteBlocks(content string, options Options) (string, error) {
 		return "", err
 	}
 	absolutePath, _ := filepath.Abs(options.Path) // Without a working directory, the file cannot be written either.
-	return updated, readUserConfig(options.Home, options.Path, map[string]string{absolutePath: updated}).checkProxies()
+	return updated, readUserConfig(options.Home, options.Path, map[string]string{absolutePath: updated}).checkProxies([]string{"*"})
 }
 
 // CheckAlias answers the "Match exec" lines in the block of release 19bcf43, which is in the file at path.

@@ -2,9 +2,7 @@ package sshconfig
 
 import (
 	"errors"
-	"io/fs"
 	"maps"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -41,8 +39,6 @@ Host *
 `
 )
 
-var testScope = Scope{ConfigPath: "/config.yaml", Token: "secret"}
-
 func writeFile(t *testing.T, path, content string) {
 	t.Helper()
 	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(content), 0o600)); err != nil {
@@ -50,13 +46,13 @@ func writeFile(t *testing.T, path, content string) {
 	}
 }
 
-// writeBlocks writes content with the blocks to a file in directory, and returns its path. The blocks share connections.
+// writeBlocks writes content with the blocks to a file in directory, and returns its path.
 func writeBlocks(t *testing.T, directory, content string) (path string) {
 	t.Helper()
 	testenv.RequireProgram(t, "ssh")
 	path = filepath.Join(directory, `the "user's" config`)
 	writeFile(t, path, content)
-	updated, err := WriteBlocks(content, Options{Home: "/home/missing", Path: path, Command: "ovgate connect", Scope: testScope, SharesConnections: true})
+	updated, err := WriteBlocks(content, Options{Home: "/home/missing", Path: path, Command: "ovgate connect"})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -73,12 +69,13 @@ func getSettings(t *testing.T, path, host string) map[string]string {
 	return settings
 }
 
-func expectRoute(t *testing.T, path, host, expectedProxy string, expectsScope bool) {
+// expectRoute also requires that a host with a proxy of the blocks has no control socket.
+func expectRoute(t *testing.T, path, host, expectedProxy string) {
 	t.Helper()
 	settings := getSettings(t, path, host)
-	isScoped := strings.Contains(settings["controlpath"], "/.ssh/"+formatSocketPrefix(testScope.ConfigPath))
-	if settings["proxycommand"] != expectedProxy || isScoped != expectsScope {
-		t.Errorf("%s has ProxyCommand %q and ControlPath %q, expected %q and the scope's socket: %t", host, settings["proxycommand"], settings["controlpath"], expectedProxy, expectsScope)
+	isManaged := expectedProxy == proxyToHostName || expectedProxy == proxyToOriginalHost
+	if settings["proxycommand"] != expectedProxy || isManaged && settings["controlpath"] != "" {
+		t.Errorf("%s has ProxyCommand %q and ControlPath %q, expected %q, and no socket with a proxy of the blocks", host, settings["proxycommand"], settings["controlpath"], expectedProxy)
 	}
 }
 
@@ -105,13 +102,9 @@ func TestBlocksSelectOnlyVMsAndTheirAliases(t *testing.T) {
 				}
 			}
 			for _, host := range []string{"Web.ovgate", "database", "old.ovgate", "vm-1"} {
-				expectRoute(t, path, host, proxyToHostName, true)
+				expectRoute(t, path, host, proxyToHostName)
 			}
-			// ssh names a control socket after the HostName, which another VM may have too.
-			expectRoute(t, path, "fixed.ovgate", proxyToOriginalHost, false)
-			if socket := getSettings(t, path, "fixed.ovgate")["controlpath"]; socket != "" {
-				t.Errorf("a VM with an address as its HostName has ControlPath %q, expected none", socket)
-			}
+			expectRoute(t, path, "fixed.ovgate", proxyToOriginalHost)
 			first, _ := os.ReadFile(path)
 			second, _ := os.ReadFile(writeBlocks(t, t.TempDir(), string(first)))
 			if removed, err := RemoveBlocks(string(second)); err != nil || removed != content || string(first) != string(second) {
@@ -139,24 +132,24 @@ Host vm-*
 Host * !vm-*
     ProxyCommand general-proxy
 `)
-	expectRoute(t, path, "staging-db.ovgate", "staging-proxy", false)
-	expectRoute(t, path, "vm-1-old", "", false)
-	expectRoute(t, path, "fixed-1.ovgate", proxyToOriginalHost, false)
+	expectRoute(t, path, "staging-db.ovgate", "staging-proxy")
+	expectRoute(t, path, "vm-1-old", "")
+	expectRoute(t, path, "fixed-1.ovgate", proxyToOriginalHost)
 	for _, host := range []string{"db.ovgate", "corp-db.ovgate", "vm-1"} {
-		expectRoute(t, path, host, proxyToHostName, true)
+		expectRoute(t, path, host, proxyToHostName)
 	}
 }
 
 const matchSectionWithProxy = "Match originalhost db.staging.ovgate\nHostName db.ovgate\nProxyCommand staging-proxy\n"
 
-func TestProxyInAMatchSectionGetsNoSocketOfTheScope(t *testing.T) {
+func TestProxyInAMatchSectionKeepsItsHosts(t *testing.T) {
 	t.Parallel()
 	includedPath := filepath.Join(t.TempDir(), "included")
 	writeFile(t, includedPath, "Host *\nHostName db.ovgate\nProxyCommand staging-proxy\n")
 	for _, content := range []string{matchSectionWithProxy, "Match originalhost db.staging.ovgate\nInclude " + includedPath + "\n"} {
-		expectRoute(t, writeBlocks(t, t.TempDir(), content), "db.staging.ovgate", "staging-proxy", false)
+		expectRoute(t, writeBlocks(t, t.TempDir(), content), "db.staging.ovgate", "staging-proxy")
 	}
-	expectRoute(t, writeBlocks(t, t.TempDir(), "Match host other\nUser alice\n"), "db.ovgate", proxyToHostName, true)
+	expectRoute(t, writeBlocks(t, t.TempDir(), "Match host other\nUser alice\n"), "db.ovgate", proxyToHostName)
 }
 
 func TestBlocksShareNoConnectionByDefault(t *testing.T) {
@@ -164,7 +157,7 @@ func TestBlocksShareNoConnectionByDefault(t *testing.T) {
 	testenv.RequireProgram(t, "ssh")
 	path := filepath.Join(t.TempDir(), "config")
 	writeFile(t, path, userSettings)
-	updated, err := WriteBlocks(userSettings, Options{Home: "/home/missing", Path: path, Command: "ovgate connect", Scope: testScope})
+	updated, err := WriteBlocks(userSettings, Options{Home: "/home/missing", Path: path, Command: "ovgate connect"})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -198,10 +191,10 @@ func TestLaterProxyOfTheUserTakesPrecedence(t *testing.T) {
 	}
 }
 
-func TestSecondPassGivesAnAliasWithAProxyNoSocketOfTheScope(t *testing.T) {
+func TestSecondPassKeepsTheProxyOfAnAlias(t *testing.T) {
 	t.Parallel()
 	path := writeBlocks(t, t.TempDir(), "Host staging\nHostName db.ovgate\nProxyCommand staging-proxy\nMatch final all\nControlMaster auto\n")
-	expectRoute(t, path, "staging", "staging-proxy", false)
+	expectRoute(t, path, "staging", "staging-proxy")
 }
 
 func TestAliasesOfIncludedFilesAreFound(t *testing.T) {
@@ -250,37 +243,19 @@ func TestDamagedFileIsRefused(t *testing.T) {
 	}
 }
 
-func TestControlPathThatCannotFitIsNotUsed(t *testing.T) {
-	testenv.RequireProgram(t, "ssh")
-	for size, expectedPrefix := range map[int]string{40: `ControlPath="/ddd`, 70: `ControlPath="none"`} {
-		options := testScope.ListSharingOptions([]string{"-F", os.DevNull, "-oControlPath=/" + strings.Repeat("d", size) + "/s", "web.ovgate"}, "web")
-		if len(options) != 2 || !strings.HasPrefix(options[1], expectedPrefix) {
-			t.Errorf("the options for a directory of %d characters are %q, expected %s", size, options, expectedPrefix)
-		}
+func TestFirstBlockReturnsToTheTop(t *testing.T) {
+	t.Parallel()
+	const addedLines, original = "ControlPath /tmp/shared-%h\nProxyJump bastion\nHost other\n    Port 2222\n", "User alice\n"
+	content, _ := os.ReadFile(writeBlocks(t, t.TempDir(), original))
+	path := writeBlocks(t, t.TempDir(), addedLines+string(content))
+	expectRoute(t, path, "db.ovgate", proxyToHostName)
+	// The option that followed the block must not become one of the section "Host other".
+	if settings := getSettings(t, path, "third"); settings["user"] != "alice" || settings["port"] != "22" {
+		t.Errorf("another host has User %q and Port %q, expected alice and 22", settings["user"], settings["port"])
 	}
-	if path := testScope.formatControlPath("/" + strings.Repeat("d", 40)); path != "none" {
-		t.Errorf("the block has ControlPath %q for a long home directory, expected none", path)
-	}
-}
-
-func TestOnlyTheSocketsOfOneConfigurationAreRemoved(t *testing.T) {
-	t.Chdir(t.TempDir())
-	own, other, file := ".ssh/"+formatSocketPrefix("/own")+"0", ".ssh/"+formatSocketPrefix("/other")+"0", ".ssh/"+formatSocketPrefix("/own")+".pub"
-	writeFile(t, file, "")
-	for _, path := range []string{own, other} {
-		listener, err := net.Listen("unix", path)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer listener.Close()
-	}
-	if err := RemoveControlSockets(".", "/own"); err != nil {
-		t.Fatal(err)
-	}
-	for _, path := range []string{own, other, file} {
-		if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) != (path == own) {
-			t.Errorf("Lstat of %s returned %v, expected only %s to be missing", path, err, own)
-		}
+	updated, _ := os.ReadFile(path)
+	if removed, err := RemoveBlocks(string(updated)); err != nil || removed != addedLines+"Host *\n"+original {
+		t.Errorf("the file without the blocks is %q with error %v, expected the user's lines and one Host line", removed, err)
 	}
 }
 
@@ -306,7 +281,7 @@ func FuzzListSections(f *testing.F) {
 		}
 		config := &userConfig{}
 		config.parseContent("config", content, condition{})
-		_ = config.checkProxies()
+		_ = config.checkProxies(config.listNamesOfHost("db.ovgate"))
 		for _, section := range config.listSections() {
 			if _, words := splitLine("Host " + strings.Join(section.patterns, " ")); strings.Join(words, "\n") != strings.Join(section.patterns, "\n") {
 				t.Fatalf("the patterns %q are read as %q", section.patterns, words)

@@ -44,7 +44,7 @@ func (name block) findLines(lines []string) (begin, end int, err error) {
 }
 
 // replaceBlocks returns content with the given lines in its blocks, and without a block that has none.
-// A block that exists stays where it is. Every other byte is kept.
+// The first block moves to the top, and a last block that exists stays where it is. Every other line is kept.
 func replaceBlocks(content string, contents map[block][]string) (string, error) {
 	if strings.Contains(content, "\x00") {
 		return "", errors.New("the file has a NUL byte, as UTF-16 text does, expected UTF-8")
@@ -80,12 +80,36 @@ func replaceBlocks(content string, contents map[block][]string) (string, error) 
 		for index := range replacement {
 			replacement[index] += newline
 		}
-		lines = slices.Replace(lines, begin, end, replacement...)
+		if name == lastBlock && replacement != nil {
+			lines = slices.Replace(lines, begin, end, replacement...)
+			continue
+		}
+		var separator []string
+		if end > begin && joinsSections(lines[:begin], lines[end:]) {
+			separator = []string{"Host *" + newline}
+		}
+		lines = slices.Concat(replacement, lines[:begin], separator, lines[end:])
 	}
 	if body = strings.Join(lines, ""); lacksFinalNewline {
 		body = strings.TrimSuffix(body, newline)
 	}
 	return prefix + body, nil
+}
+
+// joinsSections reports whether following starts with options for all hosts, which the last section of preceding
+// would take if the block between them were removed.
+func joinsSections(preceding, following []string) (endsInSection bool) {
+	for _, line := range preceding {
+		if keyword, arguments := splitLine(line); keyword == "host" || keyword == "match" {
+			endsInSection = !slices.Equal(arguments, []string{"*"})
+		}
+	}
+	for _, line := range following {
+		if keyword, _ := splitLine(line); keyword != "" {
+			return endsInSection && keyword != "host" && keyword != "match"
+		}
+	}
+	return false
 }
 
 // RemoveBlocks returns content without the managed blocks.

@@ -83,17 +83,17 @@ func (outer condition) addMatchLine(arguments []string) condition {
 
 // appliesTo is false in every Match section.
 func (required condition) appliesTo(name string) bool {
-	return len(required.hostLines) > 0 && !required.hasMatchLine && !slices.ContainsFunc(required.hostLines, func(line hostLine) bool { return !line.matches(name) })
+	return !required.hasMatchLine && required.mayApplyTo(name)
+}
+
+// mayApplyTo takes the criteria of a Match line other than "host" and "originalhost" for true.
+func (required condition) mayApplyTo(name string) bool {
+	return len(required.hostLines) > 0 && !slices.ContainsFunc(required.hostLines, func(line hostLine) bool { return !line.matches(name) })
 }
 
 // listPatterns returns the patterns of the innermost line.
 func (required condition) listPatterns() []string {
 	return required.hostLines[len(required.hostLines)-1]
-}
-
-// isProxyInMatchSection reports whether the setting is a proxy whose names are unknown.
-func (setting setting) isProxyInMatchSection() bool {
-	return setting.keyword == "proxycommand" && setting.hasMatchLine
 }
 
 // isSpecificProxy reports whether the setting is a proxy that may select another tenant or cluster.

@@ -6,14 +6,50 @@ import (
 	"strings"
 )
 
-// CheckProxies fails if the managed blocks in the file at path may override a proxy that the user has given to some hosts.
-// A command for such a host would reach the blocks' tenant instead of that proxy's.
-func CheckProxies(home, path string) error { return readUserConfig(home, path, nil).checkProxies() }
+// CheckProxies fails if the managed blocks in the file at path may override a proxy that the user has given to a name
+// which leads to host, the argument of their ProxyCommand. The command would reach the blocks' tenant instead of that proxy's.
+func CheckProxies(home, path, host string) error {
+	config := readUserConfig(home, path, nil)
+	return config.checkProxies(config.listNamesOfHost(strings.ToLower(host)))
+}
 
-func (config *userConfig) checkProxies() error {
+// listNamesOfHost returns host and the patterns of its aliases, in lower case.
+func (config *userConfig) listNamesOfHost(host string) []string {
+	names := []string{host}
+	for _, setting := range config.settings {
+		if setting.keyword != "hostname" {
+			continue
+		}
+		prefix, suffix, hasToken := strings.Cut(strings.ToLower(setting.value), hostNameToken)
+		if name, hasPrefix := strings.CutPrefix(host, prefix); hasToken && hasPrefix && strings.HasSuffix(name, suffix) {
+			names = append(names, strings.TrimSuffix(name, suffix))
+		} else if !hasToken && prefix == host {
+			for _, pattern := range setting.listPatterns() {
+				names = append(names, strings.ToLower(pattern))
+			}
+		}
+	}
+	return names
+}
+
+// mayMatchAny reports whether a pattern of line has a name in common with one of the patterns in names, apart from case.
+func (line hostLine) mayMatchAny(names []string) bool {
+	for _, pattern := range line {
+		for _, name := range names {
+			if _, hasCommonName := intersectPatterns(name, strings.ToLower(pattern)); hasCommonName {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// checkProxies considers the proxies that may apply to one of the patterns in names.
+func (config *userConfig) checkProxies(names []string) error {
 	for _, managed := range config.managedProxies {
+		isUnaffected := func(line hostLine) bool { return !line.mayMatchAny(names) || !config.takesNameOf(managed, line) }
 		for _, proxy := range config.settings[managed.precedingCount:] {
-			if proxy.isSpecificProxy() && !slices.ContainsFunc(proxy.hostLines, func(line hostLine) bool { return !config.takesNameOf(managed, line) }) {
+			if proxy.isSpecificProxy() && !slices.ContainsFunc(proxy.hostLines, isUnaffected) {
 				return fmt.Errorf("the blocks of config-ssh may override %q in %s; name its hosts in a Host line above every proxy for all hosts, "+
 					"or exclude %s and its aliases from its section", proxy.line, proxy.path, allVMs)
 			}

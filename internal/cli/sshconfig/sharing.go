@@ -1,28 +1,32 @@
 package sshconfig
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"runtime"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
-// maxControlPathSize is the shortest limit of a socket's path, that of macOS, without the suffix of ssh's temporary name.
-const maxControlPathSize = 103 - 17
+const (
+	// maxControlPathSize is the shortest limit of a socket's path, that of macOS, without the suffix of ssh's temporary name.
+	maxControlPathSize = 103 - 17
+	systemConfigPath   = "/etc/ssh/ssh_config"
+)
 
-// Scope is that within which a name identifies a VM. OpenSSH shares a connection (ControlMaster) among
-// all commands for one host name, so the name of every control socket includes the scope.
+// Scope is what two commands must have in common to share a session. OpenSSH shares a connection (ControlMaster)
+// among all commands with one ControlPath, so the name of every control socket includes the scope.
 // It needs no name of the cluster, because only one cluster accepts a token.
 type Scope struct {
-	// ConfigPath is the absolute path of ovgate's configuration file.
-	ConfigPath    string
-	Token, Tenant string
+	Token, Tenant, VM string
+	Failover          bool
+	ClientTimeout     time.Duration
 }
 
 func formatDigest(size int, parts ...string) string {
@@ -30,65 +34,87 @@ func formatDigest(size int, parts ...string) string {
 	return fmt.Sprintf("%x", digest[:size])
 }
 
-func formatSocketPrefix(configPath string) string { return formatDigest(3, configPath) }
-
-// formatControlPath returns the ControlPath of the managed block, for a user whose ~ is home.
-func (scope Scope) formatControlPath(home string) string {
-	const connectionHashSize = 40 // of %C
-	prefix := "/.ssh/" + formatSocketPrefix(scope.ConfigPath) + formatDigest(3, "ovgate ssh scope", scope.Token, scope.Tenant)
-	// The OpenSSH of Windows has no control sockets.
-	if runtime.GOOS == "windows" || home == "" || len(home+prefix)+connectionHashSize > maxControlPathSize {
-		return "none"
-	}
-	return "~" + prefix + "%C"
+func (scope Scope) formatSocketPrefix() string {
+	return "ovgate-" + formatDigest(8, scope.Token, scope.Tenant, scope.VM, strconv.FormatBool(scope.Failover), scope.ClientTimeout.String())
 }
 
-// RemoveControlSockets follows a change of the file at configPath. The managed blocks for that file keep
-// their ControlPath, so their next command would otherwise use a connection of the previous token.
-// Open sessions continue.
-func RemoveControlSockets(home, configPath string) error {
-	directory := filepath.Join(home, ".ssh")
-	entries, _ := os.ReadDir(directory) // ssh cannot use a socket in a directory that its user cannot access.
-	for _, entry := range entries {
-		if entry.Type() == fs.ModeSocket && strings.HasPrefix(entry.Name(), formatSocketPrefix(configPath)) {
-			if err := os.Remove(filepath.Join(directory, entry.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-		}
-	}
-	return nil
+// HasSocket reports whether only commands of the scope use the control socket at path.
+func (scope Scope) HasSocket(path string) bool {
+	return strings.HasPrefix(filepath.Base(path), scope.formatSocketPrefix())
 }
 
-// ListSharingOptions returns the options that must precede the arguments of ssh for vm, if ssh would use a control socket with them.
-func (scope Scope) ListSharingOptions(arguments []string, vm string) []string {
-	settings := querySettings(arguments...)
+// ReplaceControlPath returns the arguments of ssh, with the scope's control socket if the user's settings name a socket.
+// leading ends with the destination, and trailing has the user's options and then the remote command.
+func (scope Scope) ReplaceControlPath(home string, leading, trailing []string) []string {
+	optionCount, configPath := parseOptions(trailing)
+	addOptions := func(options ...string) []string {
+		return slices.Concat(leading, trailing[:optionCount], options, trailing[optionCount:])
+	}
+	var userOptions []string
+	// As the last -o, this path yields to one on the command line, and precedes that of the managed blocks.
+	if path := findOverriddenControlPath(home, configPath, scope.VM+HostSuffix); path != "" {
+		userOptions = []string{"-o", `ControlPath="` + strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(path) + `"`}
+	}
+	settings := querySettings(addOptions(userOptions...)...)
 	path := settings["controlpath"]
 	if path == "" || path == "none" {
-		return nil
+		return addOptions()
 	}
-	path = filepath.Join(filepath.Dir(path), "ovgate-"+formatDigest(8, scope.Token, scope.Tenant, vm, path, settings["user"], settings["port"]))
+	path = filepath.Join(filepath.Dir(path), scope.formatSocketPrefix()+formatDigest(4, path, settings["user"], settings["port"]))
 	if len(path) > maxControlPathSize {
 		path = "none"
 	}
-	return []string{"-o", `ControlPath="` + strings.NewReplacer(`%`, `%%`, `\`, `\\`, `"`, `\"`).Replace(path) + `"`}
+	// The last -S takes precedence over every other ControlPath.
+	return addOptions("-S", strings.ReplaceAll(path, "%", "%%"))
 }
 
-// CountAttempts returns the option ConnectionAttempts if the arguments that follow vm name it, or else 0.
-func CountAttempts(vm string, arguments []string) (count int) {
-	if strings.Contains(strings.ToLower(strings.Join(arguments, " ")), "connectionattempts") {
-		count, _ = strconv.Atoi(querySettings(append([]string{vm + HostSuffix}, arguments...)...)["connectionattempts"]) // ssh reports an invalid value.
+// findOverriddenControlPath returns the user's ControlPath for name if the managed blocks apply to that name.
+// configPath is the value of the option -F, or empty.
+func findOverriddenControlPath(home, configPath, name string) string {
+	config := &userConfig{home: home, isOpen: map[string]bool{}}
+	config.readFile(cmp.Or(configPath, filepath.Join(home, ".ssh", "config")), condition{})
+	if configPath == "" {
+		config.readFile(systemConfigPath, condition{})
 	}
-	return count
+	if !slices.ContainsFunc(config.managedProxies, func(managed managedProxy) bool { return managed.appliesTo(name) }) {
+		return ""
+	}
+	for _, setting := range config.settings {
+		if setting.keyword == "controlpath" && setting.mayApplyTo(name) {
+			return setting.value
+		}
+	}
+	return ""
 }
 
-// querySettings returns the settings that ssh would use with arguments. If ssh refuses the arguments
-// there are none, and it does so again in the real run.
-func querySettings(arguments ...string) map[string]string {
-	output, _ := exec.Command("ssh", append([]string{"-G"}, arguments...)...).Output()
-	settings := map[string]string{}
-	for line := range strings.Lines(string(output)) {
-		name, value, _ := strings.Cut(strings.TrimRight(line, "\r\n"), " ")
-		settings[name] = value
+// Reservation keeps ssh from starting a master connection at a ControlPath. It is the path of a file in a directory
+// that has the socket's name. ssh removes any other file there as a stale socket, but continues without sharing if it
+// finds a directory. Each session has its own file, so the directory lasts until the last one ends.
+type Reservation string
+
+// ReserveControlPath fails if another master connection has a socket at path.
+func ReserveControlPath(path string) (Reservation, error) {
+	const maxAttemptCount = 100
+	var err error
+	for range maxAttemptCount {
+		if err = os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+			break
+		}
+		var file *os.File
+		if file, err = os.CreateTemp(path, "ovgate-"); err == nil {
+			return Reservation(file.Name()), file.Close()
+		}
+		// ErrNotExist means that another session's Release has just removed the directory.
+		if !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
 	}
-	return settings
+	return "", fmt.Errorf("keep ssh from sharing its connection at ControlPath %s: %w", path, err)
+}
+
+// Release does nothing for the zero value, or for a second time.
+func (reservation Reservation) Release() {
+	if reservation != "" && os.Remove(string(reservation)) == nil {
+		_ = os.Remove(filepath.Dir(string(reservation))) // It fails while another session has a file there.
+	}
 }

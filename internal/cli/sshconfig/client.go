@@ -1,0 +1,89 @@
+package sshconfig
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// process describes a running program. arguments lacks the program's name.
+type process struct {
+	id, parentID int
+	executable   string
+	arguments    []string
+}
+
+// Client is the OpenSSH client whose ProxyCommand this process is.
+type Client struct{ process }
+
+// FindClient returns the nearest ancestor that runs ssh. A script may be between the two.
+func FindClient() (client Client, isFound bool) {
+	for id := os.Getppid(); id > 0; {
+		ancestor, err := readProcess(id)
+		if err != nil {
+			break // The process belongs to another user, or has exited.
+		}
+		if filepath.Base(ancestor.executable) == "ssh" {
+			return Client{ancestor}, true
+		}
+		id = ancestor.parentID
+	}
+	return Client{}, false
+}
+
+// RestoreCase returns host, which ssh has converted to lower case, as the client's destination spells it, or that
+// destination's HostName in the file at path.
+func (client Client) RestoreCase(home, path, host string) string {
+	optionCount, _ := parseOptions(client.arguments)
+	for _, word := range client.arguments[optionCount:] {
+		if word == "--" {
+			continue
+		}
+		name := strings.TrimPrefix(word, "ssh://")
+		name, _, _ = strings.Cut(name[strings.LastIndex(name, "@")+1:], ":")
+		if spelling := readUserConfig(home, path, nil).findHostName(name); strings.ToLower(spelling) == host && strings.HasSuffix(host, HostSuffix) {
+			return spelling[:len(spelling)-len(HostSuffix)] + HostSuffix
+		}
+		break
+	}
+	return host
+}
+
+// Master describes the master connection that a client starts after its authentication.
+type Master struct {
+	// Path is that of its control socket. It is empty if the client starts no master.
+	Path string
+	// IsOptional means "ControlMaster auto" or "autoask", with which no command depends on the socket.
+	IsOptional bool
+}
+
+// QueryMaster evaluates the client's command line and configuration.
+func (client Client) QueryMaster() (Master, error) {
+	settings, err := queryProgramSettings(client.executable, client.arguments)
+	if err != nil {
+		return Master{}, fmt.Errorf("read the ControlPath with %s -G: %w", client.executable, err)
+	}
+	mode, path := settings["controlmaster"], settings["controlpath"]
+	if mode == "false" || path == "none" {
+		return Master{}, nil
+	}
+	return Master{Path: path, IsOptional: mode == "auto" || mode == "autoask"}, nil
+}
+
+// FormatDisconnect returns the bytes with which a server refuses a client before the key exchange
+// (RFC 4253, sections 4.2, 6 and 11.1). OpenSSH prints the first 400 bytes of description.
+func FormatDisconnect(description string) []byte {
+	const (
+		messageDisconnect, reasonServiceNotAvailable = 1, 7
+		headerSize, blockSize, minPaddingSize        = 5, 8, 4
+	)
+	payload := binary.BigEndian.AppendUint32([]byte{messageDisconnect}, reasonServiceNotAvailable)
+	payload = append(binary.BigEndian.AppendUint32(payload, uint32(len(description))), description...)
+	payload = binary.BigEndian.AppendUint32(payload, 0) // The language tag is empty.
+	paddingSize := minPaddingSize + blockSize - (headerSize+len(payload)+minPaddingSize)%blockSize
+	header := binary.BigEndian.AppendUint32([]byte("SSH-2.0-ovgate\r\n"), uint32(1+len(payload)+paddingSize))
+	return slices.Concat(header, []byte{byte(paddingSize)}, payload, make([]byte, paddingSize))
+}
