@@ -2,6 +2,8 @@ package control
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -21,7 +23,17 @@ func (boundedJSONCodec) Unmarshal(data []byte, target any) error {
 	if countJSONElements(data) > maxAdminElementCount {
 		return fmt.Errorf("%s has more than %d list elements", proto.MessageName(message), maxAdminElementCount)
 	}
-	return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, message)
+	if err := (protojson.UnmarshalOptions{DiscardUnknown: isReadRequest(message)}).Unmarshal(data, message); err != nil {
+		return fmt.Errorf("%.300s", err) // It quotes the request.
+	}
+	return nil
+}
+
+// isReadRequest reports whether message changes nothing. In any other request an unknown field is an error,
+// because a misspelled restriction would otherwise grant more than the caller has intended.
+func isReadRequest(message proto.Message) bool {
+	name := string(proto.MessageName(message).Name())
+	return slices.ContainsFunc([]string{"Get", "List", "Check", "Backup"}, func(verb string) bool { return strings.HasPrefix(name, verb) })
 }
 
 // countJSONElements also counts each empty object or array. It stops beyond maxAdminElementCount.

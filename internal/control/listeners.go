@@ -111,7 +111,7 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 	mux.Handle(brokerPath, http.MaxBytesHandler(brokerHandler, 2*maxBrokerRequestBytes))
 	adminPath, adminHandler := adminServer.NewHandler(withoutCompression, withAdminCodecs)
 	mux.Handle(adminPath, n.refuseOnSlowDisk(adminHandler))
-	loginPath, loginHandler := adminServer.NewLoginHandler(withoutCompression)
+	loginPath, loginHandler := adminServer.NewLoginHandler(withoutCompression, withAdminCodecs)
 	mux.Handle(loginPath, n.refuseOnSlowDisk(loginHandler))
 
 	countRefusal := n.newReasonCounter("ovgate_broker_refused_handshakes_total", "Client connections that were evicted or did not complete the TLS handshake.")
