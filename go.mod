@@ -36,6 +36,7 @@ require (
 	github.com/pkg/browser v0.0.0-20240102092130-5ac0b6a4141c
 	github.com/zitadel/oidc/v3 v3.53.0
 	golang.org/x/oauth2 v0.38.0
+	golang.org/x/term v0.49.0
 )
 
 require (

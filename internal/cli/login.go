@@ -41,11 +41,11 @@ file with the cluster's CA and all its brokers. Without --broker, the brokers an
 existing file are used. A file that is replaced is kept as FILE.bak.
 
 Single sign-on opens a browser. Its token lasts an hour, and later commands renew it. The first
-login trusts the broker's CA, unless --ca-pin or --ca-file names it.
+login needs --ca-pin or --ca-file, or else your confirmation of the broker's pin on a terminal.
 
 A token names the cluster's CA, which the broker proves before the token is sent. Only a token
 of version 0.1.0 needs --ca-file.`,
-		Example: `  ovgate login --broker https://ovgate.example.com:7443 --tenant acme
+		Example: `  ovgate login --broker https://ovgate.example.com:7443 --tenant acme --ca-pin PIN
   ovgate login --broker https://ovgate.example.com:7443 --token-stdin < token.txt
   pbpaste | ovgate login --token-stdin`,
 		Args: cobra.NoArgs,

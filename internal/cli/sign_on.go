@@ -1,18 +1,22 @@
 package cli
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/pkg/browser"
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
@@ -59,7 +63,7 @@ func (app *application) signOn(ctx context.Context, config *client.Config, previ
 	return login, nil
 }
 
-// obtainTenantCA trusts a broker's own statement only if the user has given nothing that could check it.
+// obtainTenantCA needs a CA file, a pin, the CA of the previous login, or the user's confirmation of the broker's pin.
 func (app *application) obtainTenantCA(ctx context.Context, config, previous client.Config, options loginOptions) (string, error) {
 	if options.caFile != "" {
 		ca, err := sizelimit.ReadFile(options.caFile)
@@ -79,9 +83,25 @@ func (app *application) obtainTenantCA(ctx context.Context, config, previous cli
 	case err != nil:
 		return "", usageError{err}
 	case unverifiedPin != "":
-		fmt.Fprintf(app.Err, "ovgate: trusting the cluster with the CA pin %s from now on; --ca-pin checks it beforehand\n", flattenText(unverifiedPin))
+		return ca, app.confirmPin(flattenText(unverifiedPin))
 	}
 	return ca, nil
+}
+
+// confirmPin fails unless a user at a terminal accepts pin, which only the broker itself has stated.
+func (app *application) confirmPin(pin string) error {
+	const nextStep = "get the pin from the tenant's admin, and pass it as --ca-pin"
+	stdin, _ := app.In.(*os.File)
+	stderr, _ := app.Err.(*os.File)
+	if !term.IsTerminal(int(stdin.Fd())) || !term.IsTerminal(int(stderr.Fd())) {
+		return newFailure(string(client.CodeUnauthenticated), nextStep, "a first login without a terminal needs --ca-pin or --ca-file")
+	}
+	fmt.Fprintf(stderr, "This machine does not know the cluster. Its server states the CA pin %s\nCompare it with the pin from the tenant's admin. Trust this cluster (yes/no)? ", pin)
+	answer, _ := bufio.NewReader(stdin).ReadString('\n') // An error leaves no answer.
+	if answer = strings.TrimSpace(answer); !strings.EqualFold(answer, "yes") && !strings.EqualFold(answer, "y") {
+		return newFailure(string(client.CodeUnauthenticated), nextStep, "the CA pin %s was not confirmed", pin)
+	}
+	return nil
 }
 
 // authorizeUser also records in login where its grant is refreshed.
@@ -170,7 +190,7 @@ func addProviderFlags(command *cobra.Command) func() *ovgatev1.IdentityProviderU
 	issuer := flags.String("oidc-issuer", "", "let users log in with the OpenID Connect provider at `URL`, or with none if it is empty")
 	clientID := flags.String("oidc-client-id", "", "the `ID` of a public client at that provider")
 	groupClaim := flags.String("oidc-group-claim", "", "the `CLAIM` that has a user's groups (default: groups)")
-	flags.StringArrayVar(&update.Groups, "oidc-group", nil, "admit only listed groups: `GROUP=ROLE` with member, admin, or none to remove one; may be repeated")
+	flags.StringArrayVar(&update.Groups, "oidc-group", nil, "admit a group, or every user of the provider as *: `GROUP=ROLE` with member, admin, or none to remove one; may be repeated")
 	return func() *ovgatev1.IdentityProviderUpdate {
 		selectChanged := func(name string, value *string) *string {
 			if flags.Changed(name) {
@@ -193,7 +213,7 @@ func (app *application) describeSignOn(update *ovgatev1.IdentityProviderUpdate, 
 		return ""
 	}
 	users := "every user of the provider"
-	if len(provider.Groups) > 0 {
+	if len(provider.Groups) > 0 && !provider.HasWildcardGroup {
 		users = "a user in " + formatField(provider, "groups")
 	}
 	config, _, _ := app.readConfig() // The command has loaded it.

@@ -101,12 +101,17 @@ type laptop struct {
 	cluster *harness.Cluster
 	path    string
 	broker  string
+	// pin is the --ca-pin of logIn, unless it is empty. A later flag overrides it.
+	pin string
 }
 
 func newLaptop(t *testing.T, cluster *harness.Cluster) *laptop {
 	config, err := client.LoadConfig(cluster.ConfigFile)
 	check(t, err)
-	return &laptop{t: t, cluster: cluster, path: filepath.Join(t.TempDir(), "ovgate", "config.yaml"), broker: config.Brokers[0]}
+	config.CA, config.Tenant = "", "demo"
+	_, pin, err := client.FetchTenantCA(t.Context(), config, "", client.Options{})
+	check(t, err)
+	return &laptop{t: t, cluster: cluster, path: filepath.Join(t.TempDir(), "ovgate", "config.yaml"), broker: config.Brokers[0], pin: pin}
 }
 
 func check(t *testing.T, err error) {
@@ -134,6 +139,9 @@ var (
 
 // logIn does in a browser what the command asks for. It returns the command's stderr.
 func (l *laptop) logIn(flags ...string) (string, error) {
+	if l.pin != "" {
+		flags = append([]string{"--ca-pin", l.pin}, flags...)
+	}
 	command := l.newCommand(append([]string{"login", "--broker", l.broker, "--tenant", "demo"}, flags...)...)
 	errorOutput, err := command.StderrPipe()
 	check(l.t, err)

@@ -22,10 +22,13 @@ import (
 	"github.com/ovgate/ovgate/test/harness"
 )
 
-// startCluster returns what `tenant update` has printed.
+// startCluster returns what `tenant update` has printed. Without flags, it admits every user of the provider.
 func startCluster(t *testing.T, flags ...string) (*harness.Cluster, *provider, string) {
 	cluster, p := harness.Start(t, "--controls", "1", "--gateways", "1", "--hosts", "2"), startProvider(t)
 	cluster.RunSim("vm", "create", "web")
+	if len(flags) == 0 {
+		flags = []string{"--oidc-group", "*=member"}
+	}
 	return cluster, p, cluster.RunOvgate(append([]string{"tenant", "update", "demo", "--oidc-issuer", p.issuer, "--oidc-client-id", clientID}, flags...)...)
 }
 
@@ -94,9 +97,7 @@ func TestLoginRenewsItselfAndOutlastsTheProvider(t *testing.T) {
 	if messages, err := user.logIn("--ca-pin", strings.ToLower(pin)); err == nil || !strings.Contains(messages, "did not prove its CA") {
 		t.Fatalf("a login with another pin gave %v and %q, expected a refusal", err, messages)
 	}
-	if messages := user.requireLogin(); !strings.Contains(messages, pin) {
-		t.Errorf("the first login printed %q, expected the pin %s", messages, pin)
-	}
+	user.requireLogin("--ca-pin", pin)
 	user.requireRole("member")
 	session := user.openSession()
 
@@ -130,9 +131,9 @@ func TestLoginRenewsItselfAndOutlastsTheProvider(t *testing.T) {
 		t.Errorf("after logout, the session read error %v, expected a reset", err)
 	}
 	requireError(t, user.checkEcho(), "unauthenticated")
-	if messages := user.requireLogin(); strings.Contains(messages, "trusting") {
-		t.Errorf("the second login printed %q, expected it to check the known CA", messages)
-	}
+	// The second login checks the known CA.
+	user.pin = ""
+	user.requireLogin()
 }
 
 func TestDeviceLogin(t *testing.T) {
@@ -219,7 +220,7 @@ func TestIDTokenFileIsValidOnlyForItsTenantsProvider(t *testing.T) {
 	arguments := []string{"login", "--tenant", "other", "--id-token-file", path}
 	_, err = job.run(arguments...)
 	requireError(t, err, "not_found", "no single sign-on")
-	cluster.RunOvgate("tenant", "update", "other", "--oidc-issuer", startProvider(t).issuer, "--oidc-client-id", clientID)
+	cluster.RunOvgate("tenant", "update", "other", "--oidc-issuer", startProvider(t).issuer, "--oidc-client-id", clientID, "--oidc-group", "*=member")
 	_, err = job.run(arguments...)
 	requireError(t, err, "unauthenticated", "the ID token is invalid")
 	job.requireRole("member")
@@ -245,10 +246,11 @@ func TestAdminsIssuerReachesNoInternalAddress(t *testing.T) {
 		t.Errorf("the internal server got %d requests, expected none", requestCount.Load())
 	}
 	// The operator's issuer stays usable.
-	check(t, updateTenant("--oidc-issuer", p.issuer, "--oidc-group", "developers=member"))
+	check(t, updateTenant("--oidc-issuer", p.issuer, "--oidc-group", "developers=member", "--oidc-group", "*=none"))
 	requireError(t, updateTenant("--oidc-group", "developers=none"), "would admit every user")
+	user := newLaptop(t, cluster)
 	check(t, updateTenant("--oidc-issuer", ""))
-	if messages, err := newLaptop(t, cluster).logIn(); err == nil || !strings.Contains(messages, "no single sign-on") {
+	if messages, err := user.logIn(); err == nil || !strings.Contains(messages, "no single sign-on") {
 		t.Errorf("a login after the provider's removal gave %v and %q, expected a refusal", err, messages)
 	}
 }

@@ -15,6 +15,8 @@ const (
 	maxGroupCount     = 256
 	// noRole removes a group.
 	noRole = "none"
+	// wildcardGroup has every user of the provider.
+	wildcardGroup = "*"
 )
 
 // splitGroup splits GROUP=ROLE at its last equals sign, because an LDAP group's name has others.
@@ -70,12 +72,17 @@ func applyProviderUpdate(provider *ovgatev1.IdentityProvider, update *ovgatev1.I
 		if role != noRole {
 			provider.Groups = append(provider.Groups, text)
 		}
+		if group == wildcardGroup {
+			provider.HasWildcardGroup = role != noRole
+		}
 	}
 	switch {
 	case len(provider.Groups) > maxGroupCount:
 		return NewError(connect.CodeInvalidArgument, "the tenant would have %d groups, expected at most %d", len(provider.Groups), maxGroupCount)
 	case len(provider.Groups) == 0 && hadGroups:
 		return NewError(connect.CodeFailedPrecondition, "without its last group, the tenant would admit every user of the provider: add another group, or end single sign-on with --oidc-issuer \"\"")
+	case len(provider.Groups) == 0 && update.Issuer != nil:
+		return NewError(connect.CodeInvalidArgument, "an issuer needs a group: add --oidc-group GROUP=member, or --oidc-group '*=member' to admit every user of the provider")
 	}
 	return nil
 }
@@ -86,7 +93,7 @@ func SelectRole(provider *ovgatev1.IdentityProvider, groups []string) (selected 
 		return RoleMember
 	}
 	for _, text := range provider.Groups {
-		if group, role := splitGroup(text); selected != RoleAdmin && slices.Contains(groups, group) {
+		if group, role := splitGroup(text); selected != RoleAdmin && (slices.Contains(groups, group) || group == wildcardGroup && provider.HasWildcardGroup) {
 			selected = role
 		}
 	}
