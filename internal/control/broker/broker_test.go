@@ -241,6 +241,7 @@ func TestAuthorization(t *testing.T) {
 	f := newFixture(t, 1000)
 	f.createToken("operator", &ovgatev1.Token{Role: directory.RoleOperator})
 	f.createToken("limited", &ovgatev1.Token{Tenant: "red", Role: directory.RoleMember, Vms: []string{"db"}})
+	f.createToken("pool", &ovgatev1.Token{Tenant: "red", Role: directory.RoleMember, Allow: []string{"service/pool:80"}})
 	f.createToken("expired", &ovgatev1.Token{Tenant: "red", Role: directory.RoleMember, ExpiresAt: timestamppb.New(time.Unix(1, 0))})
 	f.secrets["altered"] = f.secrets["red"] + "A"
 	tests := []struct{ token, target, tenant, expected string }{
@@ -252,6 +253,11 @@ func TestAuthorization(t *testing.T) {
 		{"blue", "service/pool", "", `NOT_FOUND service "pool" does not exist`},
 		{"limited", "web", "", `NOT_FOUND VM "web" does not exist`},
 		{"limited", "service/pool", "", "red [db]"},
+		{"red", "service/pool/web", "", "red [web]"},
+		{"pool", "service/pool/db", "", "red [db]"},
+		{"pool", "db", "", `NOT_FOUND VM "db" does not exist`},
+		{"red", "service/pool/absent", "", `CONNECTION_REFUSED service "pool" has no backend that this token may reach`},
+		{"limited", "service/pool/web", "", `CONNECTION_REFUSED service "pool" has no backend that this token may reach`},
 		{"operator", "db", "", "red [db]"},
 		{"operator", "web", "blue", "blue [web]"},
 		{"operator", "web", "", `NOT_FOUND VM "web" exists in 2 tenants: select one with --tenant`},

@@ -82,15 +82,16 @@ func resolveDestination(state *directory.State, caller directory.Caller, request
 	}
 	resolved := destination{port: request.Port}
 	if name, isService := strings.CutPrefix(request.Target, directory.ServicePrefix); isService {
+		name, backend, hasBackend := strings.Cut(name, "/") // service/NAME/VM selects one backend.
 		service, err := state.ResolveService(tenant, name)
 		if err != nil {
 			return destination{}, newMiss(err)
 		}
 		resolved.service, resolved.port = name, cmp.Or(request.Port, service.Port)
 		// A rule for the service allows all its backends. Without one, the token reaches those that it could connect to itself.
-		denial := caller.Authorize(request.Target, resolved.port)
+		denial := caller.Authorize(directory.ServicePrefix+name, resolved.port)
 		for _, index := range random.Perm(len(service.Backends)) {
-			if vm := state.GetBackend(service, service.Backends[index]); vm != nil && (denial == nil || caller.Authorize(vm.Name, resolved.port) == nil) {
+			if vm := state.GetBackend(service, service.Backends[index]); vm != nil && (!hasBackend || vm.Name == backend) && (denial == nil || caller.Authorize(vm.Name, resolved.port) == nil) {
 				resolved.vms = append(resolved.vms, vm)
 			}
 		}
