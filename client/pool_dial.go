@@ -5,13 +5,15 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"strings"
 )
 
 // DialContext is Dial for a connection pool, such as net/http's Transport. address is NAME:PORT, and
 // network is ignored.
 //
 // The result's Close does not wait for the guest's acknowledgment, because a pool calls it under its
-// lock. The delivery continues for as long as the process runs.
+// lock. The delivery continues for as long as the process runs. Its RemoteAddr is VM:PORT or
+// service/NAME/VM:PORT, so a database driver that dials it for a cancel request reaches the same server.
 func (client *Client) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
 	name, portText, err := net.SplitHostPort(address)
 	if err != nil {
@@ -25,10 +27,24 @@ func (client *Client) DialContext(ctx context.Context, _, address string) (net.C
 	if err != nil {
 		return nil, err
 	}
-	return poolConn{conn}, nil
+	if service, isService := strings.CutPrefix(name, "service/"); isService && !strings.Contains(service, "/") {
+		name += "/" + conn.Info().VM
+	}
+	return poolConn{conn, targetAddress(net.JoinHostPort(name, portText))}, nil
 }
 
-type poolConn struct{ *Conn }
+// targetAddress is an address that DialContext accepts.
+type targetAddress string
+
+func (targetAddress) Network() string        { return "tcp" }
+func (address targetAddress) String() string { return string(address) }
+
+type poolConn struct {
+	*Conn
+	address targetAddress
+}
+
+func (conn poolConn) RemoteAddr() net.Addr { return conn.address }
 
 func (conn poolConn) Close() error {
 	if !conn.startClose() {

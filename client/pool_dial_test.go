@@ -1,6 +1,7 @@
 package client
 
 import (
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -33,4 +34,29 @@ func TestHTTPTimeoutDoesNotWaitForTheGuest(t *testing.T) {
 			t.Errorf("the stream before the Fin is %q, expected the request", request)
 		}
 	})
+}
+
+// PostgreSQL's drivers dial RemoteAddr for a cancel request, which only the same server can act on.
+func TestRemoteAddrOfAPoolNamesTheSameServer(t *testing.T) {
+	for address, expected := range map[string]string{"vm-1:7": "vm-1:7", "service/db:7": "service/db/vm-1:7", "service/db/vm-1:7": "service/db/vm-1:7"} {
+		t.Run(address, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				cluster := newFakeCluster(t)
+				client, results := cluster.newClient(Options{}), make(chan net.Conn, 1)
+				go func() {
+					conn, err := client.DialContext(t.Context(), "tcp", address)
+					if err != nil {
+						t.Error(err)
+					}
+					results <- conn
+				}()
+				cluster.acceptTicket().sendMessage(frame.TypeOpened, &ovgatev1.Opened{Vm: "vm-1"})
+				conn := receive(t, results)
+				defer conn.(poolConn).Abort()
+				if remote := conn.RemoteAddr().String(); remote != expected {
+					t.Errorf("RemoteAddr of %q is %q, expected %q", address, remote, expected)
+				}
+			})
+		})
+	}
 }
