@@ -145,3 +145,44 @@ func TestTerminatedStreamsEndAfterAllTheirBytes(t *testing.T) {
 	}
 	waitForSessionCount(t, c, 0)
 }
+
+// A close with unread input discards the unsent bytes, so nothing may follow the handshake unless the guest sends it.
+func TestTerminatedUploadSurvivesACloseWithoutARead(t *testing.T) {
+	if !runInNamespace(t) {
+		return
+	}
+	c, certificate := startTLSCluster(t, 1)
+	guest := duplex.CreateGuest(t, c, "server", "host-0")
+	service, endpoints := publishService(t, c, "web", duplex.Port, []string{"server"}, 1, "--tls", "terminate", "--health-interval", "0")
+	data := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	for _, version := range []uint16{tls.VersionTLS13, tls.VersionTLS12} {
+		config := certificate.newClientConfig(service.DNSName)
+		// Go's client asks for a ticket only if it has a cache. Other clients always do.
+		config.MaxVersion, config.ClientSessionCache = version, tls.NewLRUClientSessionCache(1)
+		for index := range 2 {
+			socket := dialEndpoint(t, endpoints[0])
+			s := terminatedSession{data: data, client: tls.Client(exactReader{socket}, config)}
+			if err := s.client.Handshake(); err != nil {
+				t.Fatal(err)
+			}
+			s.guest = guest.AcceptAny()
+			_ = s.guest.SetDeadline(time.Now().Add(4 * waitTimeout))
+			sent := make(chan error, 1)
+			go func() { sent <- s.sendData(s.client, s.client.Close) }()
+			if err := errors.Join(s.receiveData(s.guest, nil), <-sent, s.guest.Close()); err != nil {
+				t.Errorf("%s, session %d: %v", tls.VersionName(version), index, err)
+			}
+			if expected := version == tls.VersionTLS12 && index > 0; s.client.ConnectionState().DidResume != expected {
+				t.Errorf("%s, session %d: DidResume is %t, expected %t", tls.VersionName(version), index, !expected, expected)
+			}
+		}
+	}
+}
+
+// exactReader takes one byte at a time from its socket. Like OpenSSL, it thus leaves the records after the handshake in the kernel.
+type exactReader struct{ net.Conn }
+
+func (reader exactReader) Read(buffer []byte) (int, error) {
+	return reader.Conn.Read(buffer[:min(len(buffer), 1)])
+}
