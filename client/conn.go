@@ -76,8 +76,8 @@ type Conn struct {
 	isCloseDue bool
 	// isEnding is set by the first call of endSession, and hasEnded once that has told the gateway.
 	isEnding, hasEnded bool
-	// mayGuestRead is the last answer to a GuestProbe frame.
-	mayGuestRead, isGuestProbePending bool
+	// isGuestClosed is the last answer to a GuestProbe frame.
+	isGuestClosed, isGuestProbePending bool
 	// activityCount is the number of heartbeat datagrams until the session is idle. Stream data or a
 	// FIN in either direction sets it, and a Heartbeat frame clears it.
 	activityCount   uint8

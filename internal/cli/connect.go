@@ -67,7 +67,7 @@ and received every byte of stdin that was read.`,
 		},
 	}
 	command.Flags().DurationVar(&halfCloseTimeout, "half-close-timeout", 5*time.Second,
-		"after the guest's stream has ended, send EOF once stdin has been idle for this long; 0 waits for its end; without the flag, the timeout resets the session instead, a Linux guest that has only half-closed is awaited, and a terminal exits at once")
+		"after the guest's stream has ended, send EOF once stdin has been idle for this long; 0 waits for its end; without the flag, the timeout runs only once the guest has shown that its socket is closed, and then resets the session, and a terminal exits at once")
 	command.Flags().BoolVar(&isSSHHost, "ssh-host", false, "TARGET is an SSH host name: remove its suffix "+sshconfig.HostSuffix)
 	command.Flags().StringVar(&sshConfigPath, "ssh-config", "", "fail if the blocks of config-ssh in this OpenSSH configuration `FILE` override another proxy")
 	return command

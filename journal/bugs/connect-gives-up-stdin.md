@@ -14,6 +14,6 @@ The independent test of the clients then lost a late line behind a zero window, 
 
 **Cost.** A new frame, which old gateways skip. If the guest never closes and stdin never ends, `connect` waits, as a direct connection does.
 
-**Left.** Other systems keep a whole socket after a close, so the probe would not tell. A guest that cannot be reached for the first 5 s looks like one whose firewall has forgotten the connection.
+**Left.** Other systems keep a whole socket after a close, so the probe would not tell. A guest that cannot be reached for the first 5 s looks like one whose firewall has forgotten the connection. Both [now count as open](connect-takes-silence-for-a-close.md).
 
 **Tests.** `commands.TestConnectKeepsStdinWhileTheGuestReads` and `tcp.TestProbeTellsAnOpenSocketFromAClosedOne`.

@@ -157,6 +157,21 @@ func TestStreamEndings(t *testing.T) {
 			t.Fatalf("connect exited with 0, but the guest reports %q with error %v, expected the digest of the reply", digest, err)
 		}
 	})
+	t.Run("a stopped job does not count as idle stdin", func(t *testing.T) {
+		command, stdin, stdout := startConnect(t, cluster, "Box", portHalfCloseFirst, "--half-close-timeout=3s")
+		expectStream(t, stdout, generateBytes(1<<20))
+		time.Sleep(200 * time.Millisecond)
+		check(t, command.Process.Signal(syscall.SIGSTOP))
+		time.Sleep(3 * time.Second)
+		check(t, command.Process.Signal(syscall.SIGCONT))
+		time.Sleep(200 * time.Millisecond)
+		reply := generateBytes(100)
+		_, err := stdin.Write(reply)
+		check(t, errors.Join(err, stdin.Close(), command.Wait()))
+		if digest, err := cluster.Connect("Box", portLastDigest, ""); digest != fmt.Sprintf("%x <nil>", sha256.Sum256(reply)) {
+			t.Fatalf("the guest reports %q with error %v, expected the digest of the reply", digest, err)
+		}
+	})
 	t.Run("guest closes while stdin stays open", func(t *testing.T) {
 		command, _, stdout := startConnect(t, cluster, "Box", portCloseFirst)
 		time.Sleep(time.Second)

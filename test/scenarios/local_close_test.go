@@ -15,6 +15,9 @@ import (
 	"github.com/ovgate/ovgate/test/testenv"
 )
 
+// halfCloseTimeout is the default of connect.
+const halfCloseTimeout = 5 * time.Second
+
 func waitUntilSessionIsPaused(t *testing.T, c *harness.Cluster) {
 	harness.WaitUntil(t, harness.IOTimeout, func() error {
 		if !strings.Contains(c.RunOvgate("session", "list", "--stalled"), "paused") {
@@ -102,28 +105,53 @@ func TestBlockedUploadBeforeALocalResetReachesAGuestThatWritesFirst(t *testing.T
 	requireSocketReset(t, server)
 }
 
-// Without D-SACK, no probe tells this guest's half-close from a close.
-func TestHalfCloseTimeoutResetsAfterTheLastAcknowledgment(t *testing.T) {
+// No probe tells this guest's half-close from a close, so connect waits until the guest has forgotten its socket.
+func TestConnectWaitsForAGuestWithoutDSACK(t *testing.T) {
 	testenv.RequireRoot(t)
 	t.Parallel()
-	const halfCloseTimeout, size = 5 * time.Second, 100
+	const size = 100
 	c := startCluster(t)
 	g := createGuest(t, c, "box")
-	c.RunSim("vm", "exec", g.name, "--", "sh", "-c", "echo 0 > /proc/sys/net/ipv4/tcp_dsack")
+	c.RunSim("vm", "exec", g.name, "--", "sh", "-c", "echo 0 > /proc/sys/net/ipv4/tcp_dsack; echo 1 > /proc/sys/net/ipv4/tcp_fin_timeout")
 	user, server := openWithConnect(t, c, g.name), g.accept(t)
 	upload, download := newTransfers(user, server)
 	require(t, download.run(1))
-	dropInput(t, server)
-	require(t, upload.send(size))
 	time.Sleep(halfCloseTimeout + 2*time.Second)
-	controlSocket(t, server, func(descriptor int) error {
-		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
-	})
+	require(t, upload.send(size))
 	require(t, errors.Join(server.SetReadDeadline(time.Now().Add(harness.IOTimeout)), upload.receive(size)))
-	requireSocketReset(t, server)
+	require(t, server.Close())
 	require(t, user.wait())
 	if err := upload.send(1); !errors.Is(err, syscall.EPIPE) {
 		t.Errorf("a later write to stdin returned %v, expected EPIPE", err)
+	}
+}
+
+// The guest gets neither the probes nor, in the second case, the bytes that connect has read.
+func TestConnectWaitsForASilentHalfClosedGuest(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	const size = 100
+	c := startCluster(t)
+	g := createGuest(t, c, "box")
+	var uploads []*transfer
+	for _, earlySize := range []int64{0, size} {
+		user, server := openWithConnect(t, c, g.name), g.accept(t)
+		upload, download := newTransfers(user, server)
+		dropInput(t, server)
+		require(t, errors.Join(download.run(0), upload.send(earlySize)))
+		uploads = append(uploads, upload)
+	}
+	time.Sleep(halfCloseTimeout + 2*time.Second)
+	for _, upload := range uploads {
+		server := upload.receiver.(*net.TCPConn)
+		controlSocket(t, server, func(descriptor int) error {
+			return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+		})
+		require(t, upload.send(size))
+		require(t, errors.Join(server.SetReadDeadline(time.Now().Add(harness.IOTimeout)), upload.receive(upload.sent.GetTotal()), server.Close()))
+	}
+	for _, upload := range uploads {
+		require(t, upload.sender.(clientEnd).wait())
 	}
 }
 

@@ -1680,7 +1680,7 @@ type ConnectionSnapshot struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	HasSack            bool                   `protobuf:"varint,1,opt,name=has_sack,json=hasSack,proto3" json:"has_sack,omitempty"`
 	IsPassiveClose     bool                   `protobuf:"varint,2,opt,name=is_passive_close,json=isPassiveClose,proto3" json:"is_passive_close,omitempty"`
-	IsSocketOpen       bool                   `protobuf:"varint,3,opt,name=is_socket_open,json=isSocketOpen,proto3" json:"is_socket_open,omitempty"`
+	HasDsack           bool                   `protobuf:"varint,3,opt,name=has_dsack,json=hasDsack,proto3" json:"has_dsack,omitempty"`
 	IsGuestEstablished bool                   `protobuf:"varint,4,opt,name=is_guest_established,json=isGuestEstablished,proto3" json:"is_guest_established,omitempty"`
 	IsGuestLinux       bool                   `protobuf:"varint,5,opt,name=is_guest_linux,json=isGuestLinux,proto3" json:"is_guest_linux,omitempty"`
 	PausedAtNs         int64                  `protobuf:"varint,6,opt,name=paused_at_ns,json=pausedAtNs,proto3" json:"paused_at_ns,omitempty"`
@@ -1745,9 +1745,9 @@ func (x *ConnectionSnapshot) GetIsPassiveClose() bool {
 	return false
 }
 
-func (x *ConnectionSnapshot) GetIsSocketOpen() bool {
+func (x *ConnectionSnapshot) GetHasDsack() bool {
 	if x != nil {
-		return x.IsSocketOpen
+		return x.HasDsack
 	}
 	return false
 }
@@ -2496,11 +2496,11 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\fcredit_limit\x18\x04 \x01(\x04R\vcreditLimit\x12 \n" +
 	"\fhas_sent_fin\x18\x05 \x01(\bR\n" +
 	"hasSentFin\x12!\n" +
-	"\fis_retaining\x18\x06 \x01(\bR\visRetaining\"\xc3\x05\n" +
+	"\fis_retaining\x18\x06 \x01(\bR\visRetaining\"\xba\x05\n" +
 	"\x12ConnectionSnapshot\x12\x19\n" +
 	"\bhas_sack\x18\x01 \x01(\bR\ahasSack\x12(\n" +
-	"\x10is_passive_close\x18\x02 \x01(\bR\x0eisPassiveClose\x12$\n" +
-	"\x0eis_socket_open\x18\x03 \x01(\bR\fisSocketOpen\x120\n" +
+	"\x10is_passive_close\x18\x02 \x01(\bR\x0eisPassiveClose\x12\x1b\n" +
+	"\thas_dsack\x18\x03 \x01(\bR\bhasDsack\x120\n" +
 	"\x14is_guest_established\x18\x04 \x01(\bR\x12isGuestEstablished\x12$\n" +
 	"\x0eis_guest_linux\x18\x05 \x01(\bR\fisGuestLinux\x12 \n" +
 	"\fpaused_at_ns\x18\x06 \x01(\x03R\n" +

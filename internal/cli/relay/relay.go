@@ -105,7 +105,8 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 	// Each channel becomes nil once its event has been handled.
 	uploading, downloading, ended := uploaded, downloaded, conn.Done()
 	var idlePolls <-chan time.Time
-	var idleSince time.Time
+	// idleTime counts polls, because the clock also runs while this process and its producer are stopped.
+	var idleTime time.Duration
 	var lastCount uint64
 	byteCountAtTimeout := int64(math.MaxInt64)
 	for uploading != nil || downloading != nil {
@@ -114,16 +115,16 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 		case err = <-uploading:
 			uploading = nil
 		case err = <-downloading:
-			downloading, idleSince = nil, time.Now()
+			downloading = nil
 			if local.halfClose.Timeout > 0 {
 				idlePolls = time.Tick(idlePollInterval)
 			}
 		case <-ended:
 			ended, err = nil, conn.Err()
-		case now := <-idlePolls:
+		case <-idlePolls:
 			if byteCount, count := input.byteCount.Load(), input.transitionCount.Load(); count != lastCount || count%2 == 0 || !local.halfClose.EndsInput && conn.ProbeGuest() {
-				lastCount, idleSince = count, now
-			} else if now.Sub(idleSince) >= local.halfClose.Timeout {
+				lastCount, idleTime = count, 0
+			} else if idleTime += idlePollInterval; idleTime >= local.halfClose.Timeout {
 				uploading, byteCountAtTimeout = nil, byteCount
 			}
 		}
@@ -142,7 +143,7 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 		return err
 	}
 	if byteCountAtTimeout != math.MaxInt64 && !local.halfClose.EndsInput {
-		// The probes have shown that the guest acknowledged every byte. A FIN would state that the input is complete.
+		// The probes have shown that the guest acknowledged every byte and closed its socket. A FIN would state that the input is complete.
 		if err := conn.Err(); err != nil {
 			return err
 		}

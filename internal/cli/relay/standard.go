@@ -12,8 +12,8 @@ import (
 type HalfClose struct {
 	// Timeout is the time for which stdin may then be idle. Zero waits for its end.
 	Timeout time.Duration
-	// EndsInput makes the timeout count as the end of stdin. Otherwise the timeout is suspended while the guest
-	// has bytes to acknowledge or is known to read, and then resets the session.
+	// EndsInput makes the timeout count as the end of stdin. Otherwise the timeout runs only once the guest
+	// has acknowledged every byte and is known to have closed its socket, and then resets the session.
 	EndsInput bool
 }
 

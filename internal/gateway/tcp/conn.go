@@ -59,8 +59,10 @@ type Conn struct {
 	isLastSegmentCurrent bool
 	// isPassiveClose means that the peer's FIN preceded ours, so that the peer keeps TIME-WAIT.
 	isPassiveClose bool
-	// isSocketOpen is the result of the last ProbeSocket that the guest has answered.
-	isSocketOpen bool
+	// hasDSACK means that the guest has sent a D-SACK block, usually for the handshake's probe.
+	hasDSACK bool
+	// isSocketClosed means that a closed socket has answered the last probe of ProbeSocket.
+	isSocketClosed bool
 	// isGuestEstablished means that the guest has sent a segment after its SYN-ACK.
 	isGuestEstablished, isGuestLinux bool
 	pausedAt                         time.Duration

@@ -16,7 +16,7 @@ func (c *Conn) GetFirstGuestSequence() uint32 { return uint32(c.receive.first) }
 // ExportHandshake returns the part of Export's result that the handshake has decided, and what is known about the guest's stack.
 func (c *Conn) ExportHandshake() *ovgatev1.ConnectionSnapshot {
 	return &ovgatev1.ConnectionSnapshot{
-		HasSack: c.hasSACK, IsGuestEstablished: c.isGuestEstablished, IsGuestLinux: c.isGuestLinux, HasTimestamps: c.timestamps.isEnabled,
+		HasSack: c.hasSACK, HasDsack: c.hasDSACK, IsGuestEstablished: c.isGuestEstablished, IsGuestLinux: c.isGuestLinux, HasTimestamps: c.timestamps.isEnabled,
 		CookieDistance: uint32(c.cookieDistance), HandshakeCount: uint32(c.handshakeCount),
 		Send:    &ovgatev1.SendSnapshot{WindowScale: uint32(c.send.windowScale), OfferedMss: uint32(c.send.offeredMSS), MaxWindow: c.send.maxWindow, IsUnconfirmed: c.send.isUnconfirmed},
 		Receive: &ovgatev1.ReceiveSnapshot{First: uint32(c.receive.first), HasWindowScale: c.receive.windowScale != 0},

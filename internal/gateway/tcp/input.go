@@ -87,7 +87,7 @@ func (c *Conn) handleReset(in *incoming, now time.Duration) {
 		// An abort has the ACK flag. Without it, a guest that has closed in order and forgotten its socket
 		// answers a probe or the ACK of a resume, which changes nothing, or the FIN, which completes the connection.
 		receive.repeatsLeft, c.keepaliveAt = 0, math.MaxInt64
-		c.isSocketOpen, c.socketProbeAt = false, math.MaxInt64
+		c.socketProbeAt = math.MaxInt64
 		if c.send.isFinQueued {
 			c.finishConnection(stateClosed, nil)
 		}

@@ -37,7 +37,7 @@ func (c *Conn) Export(now time.Duration) *ovgatev1.ConnectionSnapshot {
 		pausedAt = c.pausedAt
 	}
 	return &ovgatev1.ConnectionSnapshot{
-		HasSack: c.hasSACK, IsPassiveClose: c.isPassiveClose, IsSocketOpen: c.isSocketOpen, IsGuestEstablished: c.isGuestEstablished, IsGuestLinux: c.isGuestLinux,
+		HasSack: c.hasSACK, IsPassiveClose: c.isPassiveClose, HasDsack: c.hasDSACK, IsGuestEstablished: c.isGuestEstablished, IsGuestLinux: c.isGuestLinux,
 		PausedAtNs: int64(pausedAt), KeepaliveAtNs: int64(c.keepaliveAt), HasEndedProbes: c.socketProbeAt == math.MaxInt64,
 		CookieDistance: uint32(c.cookieDistance), HandshakeCount: uint32(c.handshakeCount), LossAtNs: int64(c.guestPackets.lossAt),
 		HasTimestamps: c.timestamps.isEnabled, Timestamp: c.timestamps.read(now), RecentTimestamp: c.timestamps.recent,
@@ -100,7 +100,7 @@ func (c *Conn) importSnapshot(config Config, snapshot *ovgatev1.ConnectionSnapsh
 	}
 	*c = Conn{
 		owner: owner, state: stateSynchronized, endpoints: newEndpoints(config.Local, config.Remote),
-		hasSACK: snapshot.HasSack, isPassiveClose: snapshot.IsPassiveClose, isSocketOpen: snapshot.IsSocketOpen,
+		hasSACK: snapshot.HasSack, isPassiveClose: snapshot.IsPassiveClose, hasDSACK: snapshot.HasDsack,
 		isGuestEstablished: snapshot.IsGuestEstablished, isGuestLinux: snapshot.IsGuestLinux, keepaliveAt: shift.ConvertDeadline(snapshot.KeepaliveAtNs),
 		cookieDistance: seqnum.Value(snapshot.CookieDistance), handshakeCount: uint8(min(snapshot.HandshakeCount, maxHandshakeCount)),
 		// The guest rejects a timestamp below the previous holder's last one.

@@ -13,7 +13,7 @@ import (
 )
 
 func TestSnapshotCoversEveryField(t *testing.T) {
-	const exported = `hasSACK isPassiveClose isSocketOpen isGuestEstablished isGuestLinux pausedAt keepaliveAt socketProbeAt cookieDistance handshakeCount
+	const exported = `hasSACK isPassiveClose hasDSACK isGuestEstablished isGuestLinux pausedAt keepaliveAt socketProbeAt cookieDistance handshakeCount
 		timestamps.isEnabled timestamps.offset timestamps.recent guestPackets.lossAt
 		send.queue send.unacknowledged send.next send.acknowledgedTail send.window send.maxWindow send.windowSequence send.windowScale send.offeredMSS
 		send.isFinQueued send.hasSentFin send.isFinAcknowledged send.isUnconfirmed send.roundTrip send.retransmissionCount
@@ -24,7 +24,7 @@ func TestSnapshotCoversEveryField(t *testing.T) {
 	// GetInitialSequence is not final unless these have their one value.
 	const constant = `state otherSynAcks send.awaitsProbeAnswer`
 	// These belong to the process, the path or a timer. Pause and Resume repeat what they had pending.
-	const rebuilt = `owner endpoints isPaused isLastSegmentCurrent preloadEnd socketCheck repair timestamps.validUntil probeAnswerDeadline gvisor
+	const rebuilt = `owner endpoints isPaused isLastSegmentCurrent isSocketClosed preloadEnd socketCheck repair timestamps.validUntil probeAnswerDeadline gvisor
 		guestPackets.timestampAt guestPackets.timestampStep guestPackets.timestamp guestPackets.identification guestPackets.segmentCount
 		send.mss send.congestionWindow send.slowStartThreshold send.avoidanceCredit send.isCongestionLimited send.scoreboard
 		send.timer send.timerAt send.backoff send.isProbeDue send.probeCount send.isResuming

@@ -1,6 +1,12 @@
 package tcp
 
-import "time"
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+)
 
 // The FIN of close and that of shutdown are the same. But Linux reduces a closed socket to a TIME-WAIT
 // entry, which answers a repeated byte without a D-SACK block (journal/bugs/connect-gives-up-stdin.md).
@@ -11,19 +17,23 @@ func (c *Conn) canProbeSocket() bool {
 	return c.receive.hasFin && c.state == stateSynchronized && c.hasSACK && c.isGuestLinux && !s.isUnconfirmed && !s.isFinQueued && s.queue.Len() == 0
 }
 
-// ProbeSocket reports whether a guest that has sent its FIN may still read: it is paused, has bytes to take, or its last answer
-// came from an open socket. The next Flush repeats the last acknowledged byte, at most every keepaliveInterval.
+// ProbeSocket reports whether a guest that has sent its FIN may still read. The result is false only if the guest
+// has acknowledged every byte and has shown that its socket is closed: by its answer to the last probe, or by a RST.
+// The next Flush repeats the last acknowledged byte, at most every keepaliveInterval.
 func (c *Conn) ProbeSocket(now time.Duration) (mayRead bool) {
 	s := &c.send
 	isUnanswered := s.probeCount > 0
 	if c.canProbeSocket() && !c.isPaused && now >= c.socketProbeAt {
 		s.isProbeDue, s.probeCount, c.socketProbeAt = true, 1, now+keepaliveInterval
-		if isUnanswered && c.isSocketOpen {
+		if isUnanswered {
+			// The previous answer may have been a window update that crossed its probe.
+			c.isSocketClosed = false
 			c.owner.OnTimeout()
 		}
 	}
+	isClosed := c.isSocketClosed || c.socketProbeAt == math.MaxInt64
 	// A closed socket answers queued bytes with a RST.
-	return c.isSocketOpen || c.isPaused || s.queue.Len() > 0
+	return !isClosed || c.isPaused || s.queue.Len() > 0
 }
 
 // ProbeSocket is Conn.ProbeSocket.
@@ -34,9 +44,12 @@ func (e *Endpoint) ProbeSocket() (mayRead bool) {
 	return mayRead
 }
 
-// recordSocketState takes an acceptable segment. Without outstanding data, every SACK block is a D-SACK.
+// recordSocketState takes an acceptable segment. A missing D-SACK block shows a closed socket only if the guest has sent one before.
 func (c *Conn) recordSocketState(in *incoming) {
-	if hasDSACK := len(in.sackBlocks) > 0; c.canProbeSocket() && (hasDSACK || c.send.probeCount > 0) {
-		c.isSocketOpen = hasDSACK
+	// RFC 2883, section 5: the first block reports a duplicate if the acknowledgment covers it.
+	if len(in.sackBlocks) >= 8 && seqnum.Value(binary.BigEndian.Uint32(in.sackBlocks[4:])).LessThanEq(in.acknowledgment) {
+		c.hasDSACK, c.isSocketClosed = true, false
+	} else if c.send.probeCount > 0 && c.canProbeSocket() {
+		c.isSocketClosed = c.hasDSACK
 	}
 }

@@ -15,7 +15,7 @@
 // sent Suspected, it sends that instead at the usual interval, and the client still asks the witnesses.
 // Such a gateway also sends Suspected with its other frames, so that a busy session's client asks too.
 // After the guest's Fin, a client may send GuestProbe. The gateway then probes the guest's socket, and answers
-// GuestProbe with one byte: 1 if the VM is paused, bytes wait for it or earlier probes found the socket open, and otherwise 0.
+// GuestProbe with one byte: 0 if the running guest has acknowledged every byte and has shown that its socket is closed, and otherwise 1.
 //
 // A session whose Opened frame has can_reattach outlives its connection: only a frame or a timeout ends it.
 // Each side keeps what it has sent until an Ack frame covers it. An Ack travels with other frames, and AckRequest
