@@ -16,6 +16,9 @@ import (
 	"github.com/ovgate/ovgate/internal/sim/workload"
 )
 
+// finalWait exceeds the longest backoff of a Linux guest's retransmissions, which is 2 minutes.
+const finalWait = 3 * time.Minute
+
 func newRunCommand(directory *string) *cobra.Command {
 	var seed int64
 	command := &cobra.Command{
@@ -51,7 +54,7 @@ With --topology, this machine runs only its share, and leaves the result in --di
 		if flags.Changed("seed") {
 			definition.Seed = seed
 		}
-		options := runner.Options{Directory: *directory, ConfigureCluster: configureCluster, Progress: command.ErrOrStderr()}
+		options := runner.Options{Directory: *directory, ConfigureCluster: configureCluster, Progress: command.ErrOrStderr(), FinalWait: finalWait}
 		if *topologyPath != "" {
 			return runShare(command.Context(), definition, options, *topologyPath, *machineName, time.Unix(*startTime, 0))
 		}

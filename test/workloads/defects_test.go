@@ -40,6 +40,13 @@ var defects = map[string]defect{
 		hooks:              node.Hooks{WrapInterceptor: dropSegmentsIf(hasMigrated)},
 		expectedViolations: []string{`^promise: phase \w+: stall_max_ms is \d`},
 	},
+	// The workload does not kill this gateway.
+	"hang_until_the_end": {
+		hooks: node.Hooks{WrapInterceptor: func(sender cluster.Node, injector tunnel.Interceptor) tunnel.Interceptor {
+			return segmentFilter{injector, func(outer *tunnel.Header) bool { return sender.Name == cluster.GatewayName(0) && hasMigrated(outer) }}
+		}},
+		expectedViolations: []string{`^promise: wrong_bytes is`},
+	},
 	"refused_sessions": {
 		damageCluster:      refuseSessionsUntilFaults,
 		expectedViolations: []string{`^goal: only \d+ .* open 2s after the ramp-up`, `^goal: only \d+ .* open at the end of phase storm`},

@@ -7,8 +7,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ovgate/ovgate/internal/sim/checker"
 	"github.com/ovgate/ovgate/internal/sim/cluster"
@@ -59,7 +61,7 @@ func runWithDefect(t *testing.T, name string) *checker.Report {
 			})
 		})))
 	}
-	report, err := runner.Run(t.Context(), definition, runner.Options{Directory: directory, Progress: progress})
+	report, err := runner.Run(t.Context(), definition, runner.Options{Directory: directory, Progress: progress, FinalWait: 3 * time.Second})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -81,6 +83,11 @@ func TestRunnerFailsEachDefect(t *testing.T) {
 				if report.Passed() || !slices.ContainsFunc(report.Violations, regexp.MustCompile(pattern).MatchString) {
 					t.Errorf("result is %s with the violations %q, expected one that matches %q", report.Result, report.Violations, pattern)
 				}
+			}
+			// The gateways describe a session before and after the final wait.
+			isExplained := func(example string) bool { return strings.Count(example, "; the gateway at ") == 2 }
+			if examples := report.Examples["incomplete_hung"]; name == "hang_until_the_end" && !slices.ContainsFunc(examples, isExplained) {
+				t.Errorf("the incomplete sessions are %v with the examples %q, expected a hung one with two views of its gateway", report.IncompleteSessions, examples)
 			}
 		})
 	}

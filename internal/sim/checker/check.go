@@ -60,11 +60,13 @@ func Check(input Input) (*Report, error) {
 	}
 	for _, session := range log.sessions {
 		if session.isOpened() {
+			checker.separateFinalWait(session)
 			checker.classifyOutcome(session)
 			checker.checkIntegrity(session)
 			checker.checkResets(session)
 		}
 	}
+	checker.classifyIncompleteSessions()
 	checker.checkOrphans()
 	checker.checkAssignments()
 	checker.checkAddressReuse()

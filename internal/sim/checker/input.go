@@ -31,6 +31,9 @@ type Input struct {
 	Verdicts    []Verdict
 	// AddressLeases adds to the uses of ingress addresses that the sessions' records show.
 	AddressLeases []AddressLease
+	// FinalWaitEnd is 0, or the time until which all nodes and clients kept running.
+	FinalWaitEnd int64
+	GatewayViews []GatewayView
 
 	// MisdeliveredBytes is the payload that guests' stacks received for connections of other VMs.
 	MisdeliveredBytes uint64

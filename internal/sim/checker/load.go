@@ -52,6 +52,9 @@ type session struct {
 	// interruptionTimes are those of the client faults that hit the session.
 	interruptionTimes []int64
 	transfers         []Transfer // In order.
+	// unfinishedEvents are the client's. finalSides is nil unless the session is incomplete.
+	unfinishedEvents []record.Event
+	finalSides       *[2]finalSide
 
 	vm *vmHistory // nil for a failed attempt
 	outcome
@@ -209,12 +212,8 @@ func (loader *fileLoader) VisitEvent(event record.Event) error {
 	case record.EventFINReceived:
 		side.finReceivedTime, side.eofMachine = event.Time, loader.machine
 	case record.EventUnfinished:
-	case record.EventReset:
-		// After verification, resets come from the shutdown of the cluster.
-		if event.Time <= loader.timeline.End {
-			side.endType, side.endTime, side.endDetail = event.Type, event.Time, event.Detail
-		}
-	case record.EventClosed, record.EventAborted, record.EventCorrupt, record.EventMisdelivered:
+		session.unfinishedEvents = append(session.unfinishedEvents, event)
+	case record.EventReset, record.EventClosed, record.EventAborted, record.EventCorrupt, record.EventMisdelivered:
 		side.endType, side.endTime, side.endDetail, side.wrongByteCount = event.Type, event.Time, event.Detail, event.ByteCount
 	default:
 		return fmt.Errorf("event type is %q, which is unknown", event.Type)

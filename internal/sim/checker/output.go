@@ -67,6 +67,11 @@ func (report *Report) writeExamples(text io.Writer) {
 			fmt.Fprintf(text, "first example of %s: %s\n\n", name, examples[0])
 		}
 	}
+	for _, class := range incompleteClasses {
+		if count := report.IncompleteSessions[class]; count > 0 {
+			fmt.Fprintf(text, "first of %d sessions that are %s: %s\n\n", count, class, report.Examples[class][0])
+		}
+	}
 }
 
 func writeDistribution(table io.Writer, name string, distribution Distribution) {

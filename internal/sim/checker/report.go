@@ -45,6 +45,8 @@ type Report struct {
 	Result     string           `json:"result"`
 	Violations []string         `json:"violations"`
 	Counts     map[string]int64 `json:"counts"`
+	// IncompleteSessions counts the sessions that were open after verification, by what the final wait has shown.
+	IncompleteSessions map[string]int `json:"incomplete_sessions,omitempty"`
 
 	ResetMaxMs       Milliseconds `json:"reset_max_ms"`
 	VMLossResetMaxMs Milliseconds `json:"vm_loss_reset_max_ms"`
@@ -191,7 +193,7 @@ func newReport(definition *workload.Workload) *Report {
 	report := &Report{
 		Version: reportVersion, Workload: definition.Name, Seed: definition.Seed,
 		Violations: []string{}, Counts: map[string]int64{}, FailedAttempts: map[string]int{}, Resources: map[string]float64{},
-		Phases: []PhaseReport{}, Faults: []FaultReport{}, Examples: map[string][]string{},
+		Phases: []PhaseReport{}, Faults: []FaultReport{}, Examples: map[string][]string{}, IncompleteSessions: map[string]int{},
 	}
 	for _, name := range workload.CountNames {
 		report.Counts[name] = 0

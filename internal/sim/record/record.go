@@ -83,7 +83,7 @@ type Delivered struct {
 // EventType says what happened at one side of a session.
 type EventType string
 
-// The event types. Each side of an open session ends with exactly one of the last six.
+// The event types. Each side of an open session ends with at most one of EventClosed to EventMisdelivered.
 const (
 	EventAttempt      EventType = "attempt"     // A dial returned; see Attempt.
 	EventAccept       EventType = "accept"      // A guest read the opening frame; see Accept.
@@ -95,7 +95,7 @@ const (
 	EventReset        EventType = "reset"        // A read or write failed.
 	EventCorrupt      EventType = "corrupt"      // ByteCount received bytes differ from the expected ones.
 	EventMisdelivered EventType = "misdelivered" // ByteCount received bytes belong to another VM or tenant.
-	EventUnfinished   EventType = "unfinished"   // Verification ended first.
+	EventUnfinished   EventType = "unfinished"   // The client is still open after verification, or at its process's end.
 )
 
 // Event is a change in the state of one side of a session.

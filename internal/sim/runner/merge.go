@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -111,6 +112,9 @@ func mergeInput(merged *checker.Input, other checker.Input) {
 	}
 	merged.AddressLeases = append(merged.AddressLeases, other.AddressLeases...)
 	merged.Violations = append(merged.Violations, other.Violations...)
+	merged.GatewayViews = append(merged.GatewayViews, other.GatewayViews...)
+	// The first machine to stop can reset the others' sessions. A lost machine has no final wait.
+	merged.FinalWaitEnd = min(cmp.Or(merged.FinalWaitEnd, other.FinalWaitEnd), cmp.Or(other.FinalWaitEnd, merged.FinalWaitEnd))
 	merged.MisdeliveredBytes += other.MisdeliveredBytes
 	merged.LeakedSessions += other.LeakedSessions
 	merged.LeakedAddresses += other.LeakedAddresses

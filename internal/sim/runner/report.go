@@ -62,6 +62,7 @@ func (r *run) buildCheckerInput(final finalState) (checker.Input, error) {
 		Workload: r.workload, Machines: []checker.Machine{{RecordDirectory: r.setup.RecordDirectory}}, Timeline: r.timeline,
 		Pauses: history.pauses, Faults: history.faults, AddressLeases: r.monitor.leases, Violations: history.violations,
 		LeakedSessions: final.gatewaySessionCount + final.guestConnectionCount, LeakedAddresses: final.leakedAddressCount,
+		FinalWaitEnd: final.finalWaitEnd, GatewayViews: final.gatewayViews,
 		FailedMigrations: history.failedMigrations, HostOutages: history.hostOutages, Assignments: assignments, Transfers: transfers, Verdicts: verdicts, Resources: figures,
 	}
 	if sessionCount := r.workload.Sessions.ConcurrentCount; sessionCount > 0 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/sim/checker"
 	"github.com/ovgate/ovgate/internal/sim/cluster"
 	"github.com/ovgate/ovgate/internal/sim/monotime"
 	"github.com/ovgate/ovgate/internal/sim/workload"
@@ -26,10 +27,13 @@ const (
 // finalState is what remains after verification.
 type finalState struct {
 	gatewaySessionCount, guestConnectionCount, leakedAddressCount int
+	// These are set by waitForIncompleteSessions.
+	finalWaitEnd int64
+	gatewayViews []checker.GatewayView
 }
 
-// measureFinalState waits until nothing remains or verification has ended.
-func (r *run) measureFinalState(ctx context.Context) finalState {
+// measureFinalState waits until nothing remains or verification has ended. The final wait follows the counts.
+func (r *run) measureFinalState(ctx context.Context) (state finalState) {
 	if r.share != nil && r.share.Machine.LossAtS != 0 {
 		_ = sleepUntil(ctx, r.getInstant(workload.Seconds(r.share.Machine.LossAtS)+shutdownDelay))
 		return finalState{}
@@ -37,34 +41,21 @@ func (r *run) measureFinalState(ctx context.Context) finalState {
 	if r.share != nil {
 		// A machine cannot tell when the others have finished, and they still need its nodes.
 		_ = sleepUntil(ctx, r.timeline.End)
-		defer func() { _ = sleepUntil(ctx, r.timeline.End+int64(shutdownDelay)) }()
+		defer func() { _ = sleepUntil(ctx, max(r.timeline.End, state.finalWaitEnd)+int64(shutdownDelay)) }()
 	}
 	for {
 		isLast := monotime.Until(r.timeline.End+int64(gatewayReportAge)) <= 0
-		state, err := r.countLeaks(ctx)
+		var err error
+		state, err = r.countLeaks(ctx)
 		if isLast && err != nil && ctx.Err() == nil {
 			r.addViolation("promise: leaked_sessions and leaked_addresses are unknown: %v", err)
 		}
-		if isLast && state.gatewaySessionCount > 0 {
-			r.printLeakedSessions(ctx)
-		}
-		if isLast || (err == nil && state == finalState{}) || !wait.Sleep(ctx, leakPollInterval) {
+		isEmpty := err == nil && state.gatewaySessionCount+state.guestConnectionCount+state.leakedAddressCount == 0
+		if isLast || isEmpty || !wait.Sleep(ctx, leakPollInterval) {
 			r.sampleAllHostBuffers(ctx)
+			r.waitForIncompleteSessions(ctx, &state)
 			return state
 		}
-	}
-}
-
-// printLeakedSessions shows what the first sessions that remain are waiting for.
-func (r *run) printLeakedSessions(ctx context.Context) {
-	const maxCount = 5
-	response, err := callAdmin(ctx, adminTimeout, r.cluster.Admin().ListSessions, &ovgatev1.ListSessionsRequest{})
-	if err != nil {
-		r.printf("list the leaked sessions: %v", err)
-		return
-	}
-	for _, session := range response.Sessions[:min(len(response.Sessions), maxCount)] {
-		r.printf("leaked session: %v", session)
 	}
 }
 
@@ -79,16 +70,11 @@ func (r *run) countLeaks(ctx context.Context) (state finalState, err error) {
 	if err != nil {
 		return state, err
 	}
-	gateways, err := callAdmin(ctx, adminTimeout, r.cluster.Admin().ListGateways, &ovgatev1.ListGatewaysRequest{})
+	liveGateways, err := r.listLiveGateways(ctx)
 	if err != nil {
 		return state, err
 	}
-	liveGateways := slices.DeleteFunc(gateways.Gateways, func(gateway *ovgatev1.Gateway) bool {
-		return gateway.State == "dead" || !r.isNodeRunning(gateway.Name)
-	})
-	for _, gateway := range liveGateways {
-		state.gatewaySessionCount += int(gateway.SessionCount)
-	}
+	state.gatewaySessionCount = countGatewaySessions(liveGateways)
 	for _, lease := range leases.Leases {
 		// A successor retains an address for the minute of a connection's TIME_WAIT too.
 		hasOwner := slices.ContainsFunc(liveGateways, func(gateway *ovgatev1.Gateway) bool {
@@ -99,6 +85,23 @@ func (r *run) countLeaks(ctx context.Context) (state finalState, err error) {
 		}
 	}
 	return state, nil
+}
+
+func (r *run) listLiveGateways(ctx context.Context) ([]*ovgatev1.Gateway, error) {
+	response, err := callAdmin(ctx, adminTimeout, r.cluster.Admin().ListGateways, &ovgatev1.ListGatewaysRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(response.Gateways, func(gateway *ovgatev1.Gateway) bool {
+		return gateway.State == "dead" || !r.isNodeRunning(gateway.Name)
+	}), nil
+}
+
+func countGatewaySessions(gateways []*ovgatev1.Gateway) (sessionCount int) {
+	for _, gateway := range gateways {
+		sessionCount += int(gateway.SessionCount)
+	}
+	return sessionCount
 }
 
 // countGuestConnections also records the statistics of every VM.

@@ -270,3 +270,16 @@ func TestFalseEOFIsReported(t *testing.T) {
 	// The guest's last frame comes after the false EOF.
 	run.check("false_end_of_stream", "wrong_bytes", "lost_sessions")
 }
+
+func TestSessionThatEndsAfterVerificationIsLate(t *testing.T) {
+	run := newTestRun(t, 1, silentKind)
+	run.beginAndWaitUntilOpen()
+	run.WaitForOpeningFrames()
+	run.DelayDownload(0, run.Timeline.End)
+	run.WaitUntil(func(progress traffic.Progress) bool { return progress.OpenCount == 0 })
+	run.input.FinalWaitEnd = monotime.Now()
+	report := run.check("leaked_sessions", "wrong_bytes")
+	if examples := report.Examples["incomplete_late"]; len(examples) != 1 || !strings.Contains(examples[0], "send offset 106, receive offset 58") {
+		t.Errorf("the incomplete sessions are %v with the examples %q, expected a late one with the client's offsets", report.IncompleteSessions, examples)
+	}
+}

@@ -162,6 +162,19 @@ func (harness *Harness) ResetConnections() {
 	}
 }
 
+// DelayDownload keeps the guest's bytes and FIN on one connection from its client until deadline.
+func (harness *Harness) DelayDownload(connectionIndex int, deadline int64) {
+	setDelayed := func(isDelayed bool) {
+		harness.mutex.Lock()
+		defer harness.mutex.Unlock()
+		harness.pipes[connectionIndex].directions[record.Guest].isDelayed = isDelayed
+		harness.changed.Broadcast()
+	}
+	setDelayed(true)
+	harness.WaitUntil(func(progress Progress) bool { return progress.Finished && monotime.Now() > deadline })
+	setDelayed(false)
+}
+
 // InjectFIN gives the client of one connection an EOF that its guest did not send.
 func (harness *Harness) InjectFIN(connectionIndex int) {
 	harness.mutex.Lock()
@@ -196,9 +209,9 @@ type pipe struct {
 	handler    *handler // nil once the guest has closed the connection
 	isReset    bool
 	directions [2]struct { // By sender.
-		data   []byte
-		offset int
-		hasFIN bool
+		data              []byte
+		offset            int
+		hasFIN, isDelayed bool
 	}
 }
 
@@ -231,6 +244,8 @@ func (pipe *pipe) read(sender record.Side, buffer []byte) (int, error) {
 	switch {
 	case pipe.isReset:
 		return 0, guest.ErrReset
+	case direction.isDelayed:
+		return 0, guest.ErrWouldBlock
 	case len(direction.data) == 0 && direction.hasFIN:
 		return 0, io.EOF
 	case len(direction.data) == 0:

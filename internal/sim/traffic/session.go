@@ -2,10 +2,12 @@ package traffic
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"time"
 
+	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/internal/sim/alarm"
 	"github.com/ovgate/ovgate/internal/sim/monotime"
 	"github.com/ovgate/ovgate/internal/sim/record"
@@ -70,6 +72,17 @@ func (session *clientSession) updateEndpoint(update func(*endpoint)) {
 	defer session.mutex.Unlock()
 	update(session.endpoint)
 	session.scheduleWrite()
+}
+
+// describeState requires the mutex.
+func (session *clientSession) describeState() string {
+	end := session.endpoint
+	state := fmt.Sprintf("send offset %d, receive offset %d, writing %t, error %v", end.Sender.Offset, end.Receiver.Offset, session.isWriting, session.connection.Err())
+	if conn, ok := session.connection.(interface{ Info() client.Info }); ok {
+		info := conn.Info()
+		state += fmt.Sprintf(", holder %s with incarnation %d at %s", info.Gateway, info.Incarnation, info.GatewayEndpoint)
+	}
+	return state
 }
 
 // scheduleWrite requires the mutex.

@@ -113,7 +113,7 @@ func (worker *worker) beginRun(timeline Timeline) {
 			spreadTime(timeline.RampStart, duration, number, worker.config.TotalSlotCount))
 	}
 	alarm.New(worker.startVerification).Set(timeline.Stop)
-	alarm.New(worker.finishRun).Set(timeline.End)
+	alarm.New(worker.finishVerification).Set(timeline.End)
 }
 
 func (worker *worker) startBurst(burst Burst, firstSlot int) {
@@ -138,9 +138,14 @@ func (worker *worker) startVerification() {
 	worker.pendingCount.Add(-1)
 }
 
-// finishRun records the attempts and sessions that are still in progress. It leaves their
-// connections open, so that the runner can count them as leaks.
-func (worker *worker) finishRun() {
+// finishVerification records the attempts and sessions that are still in progress. The sessions continue, so that the
+// runner can count them as leaks, and its final wait can show how they end.
+func (worker *worker) finishVerification() { worker.recordUnfinishedSessions((*endpoint).recordEvent) }
+
+// finishRun is finishVerification for the end of the process, after which no session has a record.
+func (worker *worker) finishRun() { worker.recordUnfinishedSessions((*endpoint).endSession) }
+
+func (worker *worker) recordUnfinishedSessions(recordEvent func(*endpoint, record.Event)) {
 	worker.cancelDials()
 	worker.dialMutex.Lock()
 	defer worker.dialMutex.Unlock()
@@ -148,7 +153,11 @@ func (worker *worker) finishRun() {
 	defer worker.mutex.Unlock()
 	for _, sessions := range worker.sessions {
 		for session := range sessions {
-			session.updateEndpoint(func(end *endpoint) { end.endSession(record.Event{Type: record.EventUnfinished}) })
+			session.updateEndpoint(func(end *endpoint) {
+				if !end.HasEnded {
+					recordEvent(end, record.Event{Type: record.EventUnfinished, Detail: session.describeState()})
+				}
+			})
 		}
 	}
 	worker.hasExpired = true
