@@ -49,6 +49,7 @@ func (agent *Agent) restoreFollowers(ctx context.Context, config Config, credent
 	}
 	exited, err := agent.followers.RestoreFollowers()
 	if err == nil && config.Libvirt {
+		agent.followers.MaintainHostChains()
 		agent.goroutines.Go(func() { agent.followers.RecordRanges(record) })
 		agent.goroutines.Go(func() { agent.domains.Run(exited) })
 	}

@@ -49,6 +49,12 @@ func (hook Hook) Run(operation string, input io.Reader) error {
 		}
 	}
 	ranges := redirect.Ranges{Prefixes: hook.IngressRanges}.AddPrefixes(recorded).AddAddresses(listGatewayAddresses(parsed.decodeOffer()))
+	if operation == "started" {
+		// libvirt calls no hook for an interface that is plugged in later.
+		if err := redirect.AddHostChains(ranges); err != nil {
+			return err
+		}
+	}
 	interfaces, _ := parsed.findInterfaces() // A domain may have no TAP device.
 	for _, described := range interfaces {
 		guest := redirect.Interface{DeviceIndex: int(described.DeviceIndex)}

@@ -57,10 +57,12 @@ func TestHookCoversTheGatewaysInTheOffer(t *testing.T) {
 	hook := Hook{IngressRanges: []netip.Prefix{netip.MustParsePrefix("198.18.0.0/24")}, Record: redirect.NewRangeRecord(t.TempDir())}
 	requireSuccess(t, hook.Run("started", strings.NewReader(domain)))
 
-	ruleset, err := exec.CommandContext(t.Context(), nft, "list", "ruleset").Output()
-	requireSuccess(t, err)
-	rules := regexp.MustCompile(`daddr \S+ drop`).FindAllString(string(ruleset), -1)
-	if !slices.Equal(rules, expected) {
-		t.Errorf("the rules are %q, expected %q", rules, expected)
+	for _, family := range []string{"netdev", "bridge", "ip"} {
+		ruleset, err := exec.CommandContext(t.Context(), nft, "list", "ruleset", family).Output()
+		requireSuccess(t, err)
+		rules := regexp.MustCompile(`daddr \S+ drop`).FindAllString(string(ruleset), -1)
+		if !slices.Equal(rules, expected) {
+			t.Errorf("the rules of family %s are %q, expected %q", family, rules, expected)
+		}
 	}
 }

@@ -55,7 +55,7 @@ func (set *Set) checkProcess(id model.VMID, record *ovgatev1.QEMURecord, running
 		if held, err := set.findHeldDevices(record, running, nil); err != nil {
 			return err
 		} else if len(held.devices) > 0 {
-			return guest.AddDropChain(set.getRanges())
+			return errors.Join(redirect.AddHostChains(set.getRanges()), guest.AddDropChain(set.getRanges()))
 		}
 		if time.Now().After(deadline) || !wait.Sleep(set.ctx, deviceCheckInterval) {
 			return newDeviceNotHeldError(record.Process)

@@ -36,6 +36,21 @@ func (set *Set) RecordRanges(record redirect.RangeRecord) {
 	}
 }
 
+// MaintainHostChains keeps the chains of redirect.AddHostChains current until the Set's context ends. Further calls do nothing.
+func (set *Set) MaintainHostChains() {
+	set.hostChainsOnce.Do(func() {
+		set.goroutines.Go(func() {
+			for isFailing, isRunning := false, true; isRunning; isRunning = wait.Sleep(set.ctx, chainCheckInterval) {
+				err := redirect.AddHostChains(set.getRanges())
+				if err != nil && !isFailing {
+					set.Logger.Warn("session packets of a hot-plugged interface may reach the bridge; retrying", "error", err)
+				}
+				isFailing = err != nil
+			}
+		})
+	})
+}
+
 func (set *Set) getRanges() redirect.Ranges {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()

@@ -44,6 +44,8 @@ type Set struct {
 	ctx         context.Context
 	goroutines  sync.WaitGroup
 	domainFiles backgroundWriter
+	// hostChainsOnce starts the goroutine of MaintainHostChains.
+	hostChainsOnce sync.Once
 
 	// commandMutex serializes the changes of byID. Followers do not wait for it.
 	commandMutex sync.Mutex
@@ -140,6 +142,7 @@ func (set *Set) addFollower(record *ovgatev1.QEMURecord) (*Follower, error) {
 		return nil, errors.Join(err, running.Close())
 	}
 	f.address = address
+	set.MaintainHostChains()
 	set.mutex.Lock()
 	set.byID[id] = f
 	// The guest of a prepared domain may never arrive.

@@ -34,24 +34,29 @@ func (guest Interface) AddDropChain(ranges Ranges) error {
 	if err != nil {
 		return fmt.Errorf("find the TAP device with index %d: %w", guest.DeviceIndex, err)
 	}
-	if err := replaceDropRules(device.Attrs(), ranges); err != nil {
+	isChanged, err := replaceDropRules(&nftables.Chain{
+		Table: chainTable, Name: getChainName(device.Attrs()), Device: device.Attrs().Name,
+		Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookIngress, Priority: nftables.ChainPriorityFilter,
+	}, nil, ranges)
+	if err != nil {
 		return fmt.Errorf("add an nftables netdev chain to TAP device %q: %w", device.Attrs().Name, err)
+	}
+	if isChanged {
+		// This fails if another process removes the same chain, and the next call repeats it.
+		_ = removeUnusedChains()
 	}
 	return nil
 }
 
-func replaceDropRules(device *netlink.LinkAttrs, ranges Ranges) error {
+// replaceDropRules makes chain drop the packets for ranges that match conditions.
+func replaceDropRules(chain *nftables.Chain, conditions []expr.Any, ranges Ranges) (isChanged bool, err error) {
 	var conn nftables.Conn
 	// Without nf_tables, a transaction would wait for replies that never come.
-	if _, err := conn.ListTableOfFamily(chainTable.Name, chainTable.Family); err != nil && !errors.Is(err, unix.ENOENT) {
-		return err
-	}
-	chain := &nftables.Chain{
-		Table: chainTable, Name: getChainName(device), Device: device.Name,
-		Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookIngress, Priority: nftables.ChainPriorityFilter,
+	if _, err := conn.ListTableOfFamily(chain.Table.Name, chain.Table.Family); err != nil && !errors.Is(err, unix.ENOENT) {
+		return false, err
 	}
 	// A listing that fails counts as empty, and the transaction then reports the error.
-	rules, _ := conn.GetRules(chainTable, chain)
+	rules, _ := conn.GetRules(chain.Table, chain)
 	missing := slices.Clone(ranges.Prefixes)
 	var obsolete []*nftables.Rule
 	for _, rule := range rules {
@@ -63,44 +68,42 @@ func replaceDropRules(device *netlink.LinkAttrs, ranges Ranges) error {
 		}
 	}
 	if len(missing)+len(obsolete) == 0 {
-		return nil
+		return false, nil
 	}
 	for prefixes := range slices.Chunk(missing, maxTransactionRuleCount) {
-		conn.AddTable(chainTable)
+		conn.AddTable(chain.Table)
 		conn.AddChain(chain)
 		for _, prefix := range prefixes {
-			conn.AddRule(newDropRule(chain, prefix))
+			conn.AddRule(newDropRule(chain, conditions, prefix))
 		}
 		if err := conn.Flush(); err != nil {
-			return err
+			return false, err
 		}
 	}
 	for rules := range slices.Chunk(obsolete, maxTransactionRuleCount) {
 		for _, rule := range rules {
 			if err := conn.DelRule(rule); err != nil {
-				return err
+				return false, err
 			}
 		}
 		if err := conn.Flush(); err != nil {
-			return err
+			return false, err
 		}
 	}
-	// This fails if another process removes the same chain, and the next call repeats it.
-	_ = removeUnusedChains()
-	return nil
+	return true, nil
 }
 
 // newDropRule returns a rule whose comment is its prefix.
-func newDropRule(chain *nftables.Chain, prefix netip.Prefix) *nftables.Rule {
+func newDropRule(chain *nftables.Chain, conditions []expr.Any, prefix netip.Prefix) *nftables.Rule {
 	const destinationOffset = 16
-	return &nftables.Rule{Table: chainTable, Chain: chain, UserData: userdata.AppendString(nil, userdata.TypeComment, prefix.String()), Exprs: []expr.Any{
+	return &nftables.Rule{Table: chain.Table, Chain: chain, UserData: userdata.AppendString(nil, userdata.TypeComment, prefix.String()), Exprs: append(slices.Clip(conditions),
 		&expr.Meta{Register: 1, Key: expr.MetaKeyPROTOCOL},
 		&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: []byte{unix.ETH_P_IP >> 8, unix.ETH_P_IP & 0xff}},
 		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: destinationOffset, Len: net.IPv4len},
 		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: net.IPv4len, Mask: net.CIDRMask(prefix.Bits(), 32), Xor: make([]byte, net.IPv4len)},
 		&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: prefix.Masked().Addr().AsSlice()},
 		&expr.Verdict{Kind: expr.VerdictDrop},
-	}}
+	)}
 }
 
 // removeUnusedChains removes the chains of deleted devices, which recent kernels keep.

@@ -11,7 +11,8 @@
 //
 // The agent's device ends with its process. The filters stay, and drop the frames that they match
 // until a new agent replaces them. No other frame depends on the agent. A device without
-// filters drops those frames in an nftables chain (chain.go).
+// filters drops those frames in an nftables chain (chain.go), and the host's bridges and routes
+// drop those of a device that has no chain yet (host_chains.go).
 package redirect
 
 import (
