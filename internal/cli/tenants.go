@@ -29,7 +29,9 @@ func (app *application) newTenantCommand() *cobra.Command {
 		}),
 	}
 	remove := newDeleteCommand(app, "tenant", "Delete a tenant that has no overlays, with its tokens", "acme", listTenants, func(ctx context.Context, name string) (proto.Message, error) {
-		return callAdmin(ctx, app, adminClient.DeleteTenant, &ovgatev1.DeleteTenantRequest{Name: name})
+		response, err := callAdmin(ctx, app, adminClient.DeleteTenant, &ovgatev1.DeleteTenantRequest{Name: name})
+		app.warnAboutRevocation(response.GetLaggingGateways())
+		return response, err
 	})
 	return newParentCommand("tenant", "Manage tenants", create, newListCommand(app, "tenant", listTenants, tenantColumns...), app.newTenantUpdateCommand(), remove)
 }

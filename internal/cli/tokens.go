@@ -65,7 +65,7 @@ within those rules.`,
 	return newParentCommand("token", "Manage tokens", create, newListCommand(app, "token", listTokens, tokenColumns...), app.newTokenDeleteCommand())
 }
 
-var tokenColumns = []string{"name", "tenant", "user", "role", "vms", "allow", "expires_at", "created_at", "creator_token", "creator_user"}
+var tokenColumns = []string{"name", "tenant", "user", "email", "role", "vms", "allow", "expires_at", "created_at", "creator_token", "creator_user"}
 
 func (app *application) newTokenDeleteCommand() *cobra.Command {
 	request := &ovgatev1.DeleteTokenRequest{}
@@ -88,7 +88,7 @@ stay valid, and are listed.`,
 			if err != nil {
 				return err
 			}
-			app.warnAboutNodes("these gateways end the token's sessions only once they reach the control plane again", response.LaggingGateways)
+			app.warnAboutRevocation(response.LaggingGateways)
 			if len(response.CreatedTokens) == 0 || app.isJSON() {
 				return app.printResult(response, "deleted token %s", request.Name)
 			}

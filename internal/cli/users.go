@@ -14,8 +14,9 @@ func (app *application) newUserCommand() *cobra.Command {
 	revoke := &cobra.Command{
 		Use:   "revoke NAME",
 		Short: "Delete a user's tokens and the ones that those created, and end their sessions",
-		Long: `Delete the tokens that were created with --user NAME, and every token that descends from one of
-them, also through a token that no longer exists. Their sessions end within 5 s.`,
+		Long: `Delete the tokens that were created with --user NAME, the logins with that name or email address,
+and every token that descends from one of them, also through a token that no longer exists. Their
+sessions end within 5 s. An email address matches in any case.`,
 		Example: "  ovgate user revoke alice --tenant acme",
 		Args:    expectArguments("NAME"),
 		RunE: app.runAdmin(func(ctx context.Context, arguments []string) error {
@@ -23,7 +24,7 @@ them, also through a token that no longer exists. Their sessions end within 5 s.
 			if err != nil {
 				return err
 			}
-			app.warnAboutNodes("these gateways may still have sessions of the user; repeat the command once they answer", response.LaggingGateways)
+			app.warnAboutRevocation(response.LaggingGateways)
 			if len(response.DeletedTokens) == 0 || app.isJSON() {
 				return app.printResult(response, "revoked user %s", arguments[0])
 			}
@@ -34,6 +35,11 @@ them, also through a token that no longer exists. Their sessions end within 5 s.
 		}),
 	}
 	return newParentCommand("user", "Manage a tenant's users", revoke)
+}
+
+// warnAboutRevocation names the gateways that have not confirmed a revocation.
+func (app *application) warnAboutRevocation(names []string) {
+	app.warnAboutNodes("these gateways have not confirmed the end of the sessions; one that is cut off ends them when it returns, and one of an earlier version may need 'ovgate session delete'", names)
 }
 
 // warnAboutNodes prints nothing without names.

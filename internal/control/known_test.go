@@ -2,10 +2,7 @@ package control
 
 import (
 	"context"
-	"sync/atomic"
 	"testing"
-
-	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
@@ -15,21 +12,13 @@ import (
 
 const firstSessionID, secondSessionID = "0000000000000001", "0000000000000002"
 
-// twoSessionGateway lists two sessions of another token. It lacks a session for its first absenceCount deletions.
+// twoSessionGateway lists two sessions of another token.
 type twoSessionGateway struct {
 	ovgatev1connect.UnimplementedGatewayServiceHandler
-	absenceCount atomic.Int32
 }
 
 func (*twoSessionGateway) ListSessions(context.Context, *ovgatev1.ListSessionsRequest) (*ovgatev1.ListSessionsResponse, error) {
 	return &ovgatev1.ListSessionsResponse{Sessions: []*ovgatev1.Session{{Id: firstSessionID, Tenant: "red", Token: "other"}, {Id: secondSessionID, Tenant: "red", Token: "other"}}}, nil
-}
-
-func (gateway *twoSessionGateway) DeleteSession(context.Context, *ovgatev1.DeleteSessionRequest) (*ovgatev1.DeleteSessionResponse, error) {
-	if gateway.absenceCount.Add(-1) >= 0 {
-		return nil, connect.NewError(connect.CodeNotFound, nil)
-	}
-	return &ovgatev1.DeleteSessionResponse{}, nil
 }
 
 func TestKnownBugsOfSessionRequests(t *testing.T) {
@@ -44,12 +33,5 @@ func TestKnownBugsOfSessionRequests(t *testing.T) {
 		if err != nil || len(page.Sessions) != 0 || page.NextPageToken != firstSessionID {
 			t.Errorf("the page is %v with error %v, expected no session and the page token %s; if the bug is fixed, update the known issues", page, err, firstSessionID)
 		}
-	})
-	t.Run("a deletion misses a session that moves three times", func(t *testing.T) {
-		request := &ovgatev1.DeleteSessionRequest{Id: firstSessionID}
-		gateway.absenceCount.Store(2)
-		requireSuccess(t, getError(cluster.newOperator(0).DeleteSession(t.Context(), request)))
-		gateway.absenceCount.Store(3)
-		requireCode(t, "the deletion (if its bug is fixed, update the known issues)", getError(cluster.newOperator(0).DeleteSession(t.Context(), request)), connect.CodeNotFound)
 	})
 }

@@ -16,7 +16,7 @@ import (
 // Every session enters a gateway in the same stages:
 //
 //  1. Identify: a ticket, a published service or a moved session's record yields a loop.Request.
-//  2. Authorize: the current policy allows the request's tenant and token.
+//  2. Authorize: the current policy allows the request's tenant and token, and no revocation selects it.
 //  3. Select a backend: the request gets its Targets.
 //  4. Start: admitRequest counts the session, and an event loop takes it.
 //
@@ -38,7 +38,7 @@ const (
 // enforcementInterval bounds both the delay of a policy's effect on open sessions, and the rate at which it visits them.
 const enforcementInterval = 250 * time.Millisecond
 
-// Authorize returns nil if the current policy allows the session of request. It reads only Tenant and Token.
+// Authorize returns nil if the current policy allows the session of request. It reads only ID, Tenant, Token and Principal.
 func (inc *incarnation) Authorize(request *loop.Request) *ovgatev1.Failure {
 	return describeRefusal(inc.gate.authorize(request))
 }
@@ -53,7 +53,7 @@ func describeRefusal(err error) *ovgatev1.Failure {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, errTicketUsed), errors.Is(err, errTokenRevoked):
+	case errors.Is(err, errTicketUsed), errors.Is(err, errTokenRevoked), errors.Is(err, errSessionDeleted):
 		return newFailure(ovgatev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, err)
 	case errors.Is(err, tenancy.ErrSuspended):
 		return newFailure(ovgatev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/gateway/tenancy"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 )
 
 const (
@@ -28,14 +30,15 @@ const (
 
 // The refusals of a gate.
 var (
-	errStarting      = errors.New("the gateway has not applied the directory yet")
-	errDraining      = errors.New("the gateway is draining")
-	errFull          = errors.New("the gateway has no session capacity")
-	errTenantFull    = errors.New("the tenant has used its share of the gateway's session capacity")
-	errTokenRevoked  = errors.New("the session's token was deleted")
-	errOverloaded    = errors.New("the gateway's event loops are overloaded")
-	errTicketExpired = errors.New("the ticket has expired")
-	errTicketUsed    = errors.New("the ticket has been used")
+	errStarting       = errors.New("the gateway has not applied the directory yet")
+	errDraining       = errors.New("the gateway is draining")
+	errFull           = errors.New("the gateway has no session capacity")
+	errTenantFull     = errors.New("the tenant has used its share of the gateway's session capacity")
+	errTokenRevoked   = errors.New("the session's token was deleted")
+	errSessionDeleted = errors.New("an administrator deleted the session")
+	errOverloaded     = errors.New("the gateway's event loops are overloaded")
+	errTicketExpired  = errors.New("the ticket has expired")
+	errTicketUsed     = errors.New("the ticket has been used")
 )
 
 // gateStatus is a consistent view of a gate.
@@ -71,23 +74,16 @@ type gate struct {
 	hintTenants map[string]string
 	// usedConditional replaces usedTickets for conditional tickets.
 	usedConditional *replayFilter
-	// tenantCounts and tokenCounts divide status.sessionCount by name. They hold no zero.
-	tenantCounts, tokenCounts map[string]int
-	// revokedTokens holds each token's latest revocation, until it has neither a session nor a valid ticket.
-	revokedTokens map[string]tokenRevocation
-}
-
-type tokenRevocation struct {
-	// uptime is that of the revocation's arrival. Once isDelivered is set, it is one at which every live gateway had it.
-	uptime      time.Duration
-	isDelivered bool
+	// tenantCounts divides status.sessionCount by name. It holds no zero.
+	tenantCounts map[string]int
+	revocations  revocationTable
 }
 
 func newGate(capacity int) *gate {
 	return &gate{
 		capacity: capacity, tenants: tenancy.NewTable(), usedTickets: map[uint64]time.Duration{}, usedConditional: newReplayFilter(maxReplayFilterSize),
 		overlays: map[model.VNI]*ovgatev1.OverlayRecord{}, hintTenants: map[string]string{},
-		tenantCounts: map[string]int{}, tokenCounts: map[string]int{}, revokedTokens: map[string]tokenRevocation{},
+		tenantCounts: map[string]int{}, revocations: newRevocationTable(),
 	}
 }
 
@@ -215,13 +211,19 @@ func (g *gate) admitTicket(ticket *ovgatev1.Ticket, request *loop.Request, uptim
 	if err := g.checkTicket(ticket, uptime); err != nil {
 		return err
 	}
+	if request.Principal == nil {
+		request.Principal = g.renewPrincipal(wire.InferPrincipal(request.User, time.Now()))
+	} else if ticket.Conditions != nil {
+		// The conditions have just been checked, so a suspension that has ended does not apply.
+		request.Principal = g.renewPrincipal(request.Principal)
+	}
 	if err := g.admitRequest(request, originNew); err != nil {
 		return err
 	}
 	// Another connection may have presented the same ticket meanwhile.
 	err := g.useTicket(ticket, uptime)
 	if err != nil {
-		g.releaseSession(request.Tenant, request.Token)
+		g.releaseSession(request.Tenant, request.ID)
 	}
 	return err
 }
@@ -244,8 +246,8 @@ func (g *gate) useTicket(ticket *ovgatev1.Ticket, uptime time.Duration) error {
 func (g *gate) authorize(request *loop.Request) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if _, isRevoked := g.revokedTokens[request.Token]; isRevoked {
-		return errTokenRevoked
+	if err := g.revocations.checkSession(request.Tenant, request.ID, request.Token, request.Principal); err != nil {
+		return err
 	}
 	return g.tenants.CheckActive(request.Tenant)
 }
@@ -261,7 +263,7 @@ func (g *gate) admitRequest(request *loop.Request, origin sessionOrigin) error {
 		return err
 	}
 	if request.Account, err = g.tenants.AddSession(request.Tenant, origin == originNew); err != nil {
-		g.removeSession(request.Tenant, request.Token)
+		g.removeSession(request.Tenant, request.ID)
 	}
 	return err
 }
@@ -286,26 +288,27 @@ func (g *gate) addSession(request *loop.Request) error {
 			return fmt.Errorf("the gateway has no overlay with VNI %d for tenant %q", target.VNI, request.Tenant)
 		}
 	}
-	g.countSessionsLocked(request.Tenant, request.Token, 1)
+	g.countSessionsLocked(request.Tenant, 1)
+	g.revocations.addSession(request)
 	return nil
 }
 
-// releaseSession ends a session of the named tenant and token.
-func (g *gate) releaseSession(tenant, token string) {
+// releaseSession ends the session with id of the named tenant.
+func (g *gate) releaseSession(tenant string, id uint64) {
 	g.tenants.ReleaseSession(tenant)
-	g.removeSession(tenant, token)
+	g.removeSession(tenant, id)
 }
 
-func (g *gate) removeSession(tenant, token string) {
+func (g *gate) removeSession(tenant string, id uint64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.countSessionsLocked(tenant, token, -1)
+	g.countSessionsLocked(tenant, -1)
+	g.revocations.removeSession(tenant, id)
 }
 
-func (g *gate) countSessionsLocked(tenant, token string, delta int) {
+func (g *gate) countSessionsLocked(tenant string, delta int) {
 	g.status.sessionCount += delta
 	addCount(g.tenantCounts, tenant, delta)
-	addCount(g.tokenCounts, token, delta)
 }
 
 func addCount(counts map[string]int, name string, delta int) {
@@ -345,27 +348,38 @@ func (g *gate) listFullTenants() (names []string) {
 func (g *gate) revokeToken(name string, uptime time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.revokedTokens[name] = tokenRevocation{uptime: uptime}
+	g.revocations.addRevocation(sessionSelector{kind: selectToken, name: name}, math.MaxInt64, errTokenRevoked, uptime)
+}
+
+// revokeSessions refuses the sessions that revocation selects from now on.
+func (g *gate) revokeSessions(revocation *ovgatev1.SessionRevocation, uptime time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.revocations.applyRecord(revocation, uptime)
+}
+
+// hasSelectedSession reports whether revocation has selected a counted session since revokeSessions.
+func (g *gate) hasSelectedSession(revocation *ovgatev1.SessionRevocation) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.revocations.hasSelectedSession(revocation)
+}
+
+// renewPrincipal returns principal for a session that this gateway authorizes now, after every revocation that it has. It takes nil too.
+func (g *gate) renewPrincipal(principal *ovgatev1.Principal) *ovgatev1.Principal {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return &ovgatev1.Principal{UserDigests: principal.GetUserDigests(), AuthorizedUnixUs: max(principal.GetAuthorizedUnixUs(), g.revocations.lastRevokedUnixUs)}
 }
 
 // listViolations returns the errors of authorize for the counted sessions, also for ones that no event loop has yet.
-// Every live gateway has the revocations from before deliveredUntil. A token without sessions is forgotten revocationRetention
-// after its revocation's delivery, because that may be the verdict on a gateway that lacked it, whose sessions then fail over.
-func (g *gate) listViolations(deliveredUntil, uptime time.Duration) (causes []error) {
+// Every live gateway has the revocations from before deliveredUntil.
+func (g *gate) listViolations(deliveredUntil, uptime time.Duration) []error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for name, revocation := range g.revokedTokens {
-		if !revocation.isDelivered && revocation.uptime <= deliveredUntil {
-			revocation = tokenRevocation{uptime: uptime, isDelivered: true}
-			g.revokedTokens[name] = revocation
-		}
-		if g.tokenCounts[name] > 0 {
-			causes = []error{errTokenRevoked}
-		} else if revocation.uptime <= deliveredUntil-revocationRetention {
-			delete(g.revokedTokens, name)
-		}
-	}
-	if g.tenants.HasSuspendedSessions() {
+	causes := g.revocations.listCauses()
+	g.revocations.expireRevocations(deliveredUntil, uptime)
+	if g.tenants.HasSuspendedSessions() && !slices.Contains(causes, tenancy.ErrSuspended) {
 		causes = append(causes, tenancy.ErrSuspended)
 	}
 	return causes

@@ -3,7 +3,6 @@ package gateway
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -34,7 +33,7 @@ func TestTenantLeavesCapacityOnEveryWayIn(t *testing.T) {
 				lastID++
 				switch ticket.Id = lastID; kind {
 				case "published":
-					return g.admitRequest(&loop.Request{Tenant: ticket.Tenant}, originNew)
+					return g.admitRequest(&loop.Request{ID: ticket.Id, Tenant: ticket.Tenant}, originNew)
 				case "conditional":
 					ticket.Conditions = &ovgatev1.TicketConditions{}
 				}
@@ -57,7 +56,7 @@ func TestTenantLeavesCapacityOnEveryWayIn(t *testing.T) {
 				t.Errorf("%s: the second tenant got %d of %d sessions, expected 31/32 of them", kind, count, free)
 			}
 			// The first tenant must not take over what another one returns.
-			g.releaseSession("second", "")
+			g.releaseSession("second", lastID-1)
 			if count := fillGate("first", admit); count != 0 {
 				t.Errorf("%s: the first tenant got %d further sessions with capacity %d, expected 0", kind, count, capacity)
 			}
@@ -77,10 +76,10 @@ func TestSmallTenantsUseAllCapacity(t *testing.T) {
 		t.Errorf("the report has %d tenants, expected %d", count, maxLimitedTenantCount)
 	}
 	for index := range capacity - 1 {
-		g.releaseSession(fmt.Sprint(index%tenantCount), "")
+		g.releaseSession(fmt.Sprint(index%tenantCount), 0)
 	}
-	if len(g.tenantCounts)+len(g.tokenCounts) != 0 {
-		t.Errorf("the counts %v and %v outlive their sessions", g.tenantCounts, g.tokenCounts)
+	if len(g.tenantCounts)+len(g.revocations.sessions) != 0 {
+		t.Errorf("the counts %v and %v outlive their sessions", g.tenantCounts, g.revocations.sessions)
 	}
 }
 
@@ -94,9 +93,9 @@ func TestRevocationLastsWhileItsTokenHasASessionOrATicket(t *testing.T) {
 		t.Helper()
 		var names []string
 		for _, cause := range g.listViolations(uptime, uptime) {
-			for _, name := range slices.Sorted(maps.Keys(g.tokenCounts)) {
-				if errors.Is(g.authorize(&loop.Request{Tenant: "a", Token: name}), cause) {
-					names = append(names, name)
+			for _, session := range g.revocations.sessions {
+				if errors.Is(g.authorize(&loop.Request{Tenant: "a", Token: session.token}), cause) {
+					names = append(names, session.token)
 				}
 			}
 		}
@@ -116,9 +115,9 @@ func TestRevocationLastsWhileItsTokenHasASessionOrATicket(t *testing.T) {
 	}
 	// The admitted session may not have reached an event loop yet.
 	expectRevoked(time.Hour, "used")
-	g.releaseSession("a", "used")
-	if expectRevoked(time.Hour); len(g.revokedTokens) != 0 {
-		t.Errorf("the revocations %v are kept", g.revokedTokens)
+	g.releaseSession("a", 1)
+	if expectRevoked(time.Hour); len(g.revocations.applied) != 0 {
+		t.Errorf("the revocations %v are kept", g.revocations.applied)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 func admitTicket(g *gate, ticket *ovgatev1.Ticket, uptime time.Duration) error {
-	request := &loop.Request{Tenant: ticket.Tenant, Token: ticket.Token}
+	request := &loop.Request{ID: ticket.Id, Tenant: ticket.Tenant, User: ticket.User, Token: ticket.Token, Principal: ticket.Principal}
 	for _, target := range ticket.Targets {
 		request.Targets = append(request.Targets, loop.Target{VNI: model.VNI(target.Vni)})
 	}
@@ -48,15 +48,15 @@ func TestGateAdmission(t *testing.T) {
 		t.Errorf("the first session of tenant b: %v", err)
 	}
 	expect(3, 0, errFull)
-	g.releaseSession("b", "")
-	g.releaseSession("a", "")
+	g.releaseSession("b", 0)
+	g.releaseSession("a", 1)
 	g.updateLoad(loadSample{isOverloaded: true})
 	expect(3, 0, errOverloaded)
 	g.updateLoad(loadSample{isOverloaded: true, causes: []string{"a"}})
 	expect(3, 0, errOverloaded)
 	g.updateLoad(loadSample{isOverloaded: true, causes: []string{"b"}})
 	expect(5, 0, nil)
-	g.releaseSession("a", "")
+	g.releaseSession("a", 5)
 	g.updateLoad(loadSample{})
 	g.applyDrain(&ovgatev1.Drain{Draining: true, DecidedUnixUs: 5000, Revision: 5})
 	g.applyDrain(&ovgatev1.Drain{DecidedUnixUs: 4000, Revision: 6})
@@ -64,7 +64,7 @@ func TestGateAdmission(t *testing.T) {
 	g.applyDrain(&ovgatev1.Drain{DecidedUnixUs: 6000, Revision: 4})
 	g.applyDrain(&ovgatev1.Drain{Draining: true, DeadlineUnixMs: 5, Revision: 7})
 	expect(3, 0, nil)
-	g.releaseSession("a", "")
+	g.releaseSession("a", 3)
 	g.markTerminating()
 	expect(4, 0, errDraining)
 	if g.expireTickets(time.Minute); len(g.usedTickets) != 0 {

@@ -110,6 +110,7 @@ func (inc *incarnation) AdmitPublicSession(request *loop.Request) bool {
 	}
 	failure := describeRefusal(err)
 	if failure == nil {
+		request.Principal = inc.gate.renewPrincipal(nil)
 		failure = inc.admitRequest(request, originNew)
 	}
 	if failure != nil {
@@ -123,14 +124,16 @@ func (inc *incarnation) AdmitPublicSession(request *loop.Request) bool {
 func (inc *incarnation) StartPublicSession(request loop.Request, descriptor int) bool {
 	err := inc.selectLoop().StartPlain(request, descriptor)
 	if err != nil {
-		inc.ReleasePublicSession(request.Tenant)
+		inc.ReleasePublicSession(&request)
 		slog.Warn("session not started", "error", err)
 	}
 	return err == nil
 }
 
 // ReleasePublicSession implements public.Gateway.
-func (inc *incarnation) ReleasePublicSession(tenant string) { inc.gate.releaseSession(tenant, "") }
+func (inc *incarnation) ReleasePublicSession(request *loop.Request) {
+	inc.gate.releaseSession(request.Tenant, request.ID)
+}
 
 // CheckHealth implements public.Gateway.
 func (inc *incarnation) CheckHealth(request loop.Request) {

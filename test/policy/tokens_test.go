@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"encoding/json"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -107,11 +106,7 @@ func TestUserRevocationEndsAllDescendants(t *testing.T) {
 	}
 	// The store then lacks the token of one session, and the link from alice to carol.
 	for _, token := range []string{replaced, bob} {
-		output, err := test.runAs(token, "whoami", "--output=json")
-		requireSuccess(t, err)
-		var identity struct{ Name string }
-		requireSuccess(t, json.Unmarshal([]byte(output), &identity))
-		test.RunOvgate("token", "delete", identity.Name, "--keep-sessions")
+		test.RunOvgate("token", "delete", test.getTokenName(token), "--keep-sessions")
 	}
 
 	test.expectResult("permission_denied", carol, "user", "revoke", "alice")

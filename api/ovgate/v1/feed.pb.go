@@ -573,6 +573,7 @@ type FeedRecord struct {
 	//	*FeedRecord_Publication
 	//	*FeedRecord_Access
 	//	*FeedRecord_TokenRevocation
+	//	*FeedRecord_SessionRevocation
 	//	*FeedRecord_Tenant
 	//	*FeedRecord_RevocationList
 	//	*FeedRecord_ReleasedPort
@@ -711,6 +712,15 @@ func (x *FeedRecord) GetTokenRevocation() string {
 	return ""
 }
 
+func (x *FeedRecord) GetSessionRevocation() *SessionRevocation {
+	if x != nil {
+		if x, ok := x.Body.(*FeedRecord_SessionRevocation); ok {
+			return x.SessionRevocation
+		}
+	}
+	return nil
+}
+
 func (x *FeedRecord) GetTenant() *TenantRecord {
 	if x != nil {
 		if x, ok := x.Body.(*FeedRecord_Tenant); ok {
@@ -812,6 +822,10 @@ type FeedRecord_TokenRevocation struct {
 	TokenRevocation string `protobuf:"bytes,60,opt,name=token_revocation,json=tokenRevocation,proto3,oneof"`
 }
 
+type FeedRecord_SessionRevocation struct {
+	SessionRevocation *SessionRevocation `protobuf:"bytes,400,opt,name=session_revocation,json=sessionRevocation,proto3,oneof"`
+}
+
 type FeedRecord_Tenant struct {
 	Tenant *TenantRecord `protobuf:"bytes,300,opt,name=tenant,proto3,oneof"`
 }
@@ -859,6 +873,8 @@ func (*FeedRecord_Publication) isFeedRecord_Body() {}
 func (*FeedRecord_Access) isFeedRecord_Body() {}
 
 func (*FeedRecord_TokenRevocation) isFeedRecord_Body() {}
+
+func (*FeedRecord_SessionRevocation) isFeedRecord_Body() {}
 
 func (*FeedRecord_Tenant) isFeedRecord_Body() {}
 
@@ -1078,7 +1094,7 @@ var File_ovgate_v1_feed_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/feed.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\x1a\x14ovgate/v1/node.proto\x1a\x17ovgate/v1/tenancy.proto\"\xbf\x01\n" +
+	"\x14ovgate/v1/feed.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1aovgate/v1/revocation.proto\x1a\x1bovgate/v1/publication.proto\x1a\x14ovgate/v1/node.proto\x1a\x17ovgate/v1/tenancy.proto\"\xbf\x01\n" +
 	"\vFeedRequest\x12\x1c\n" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12)\n" +
@@ -1119,7 +1135,7 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12/\n" +
-	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xe6\x06\n" +
+	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xb6\a\n" +
 	"\n" +
 	"FeedRecord\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.ovgate.v1.NodeRecordH\x00R\x04node\x12-\n" +
@@ -1133,7 +1149,8 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"revocation\x12@\n" +
 	"\vpublication\x18\a \x01(\v2\x1c.ovgate.v1.PublicationRecordH\x00R\vpublication\x121\n" +
 	"\x06access\x18\x14 \x01(\v2\x17.ovgate.v1.AccessRecordH\x00R\x06access\x12+\n" +
-	"\x10token_revocation\x18< \x01(\tH\x00R\x0ftokenRevocation\x122\n" +
+	"\x10token_revocation\x18< \x01(\tH\x00R\x0ftokenRevocation\x12N\n" +
+	"\x12session_revocation\x18\x90\x03 \x01(\v2\x1c.ovgate.v1.SessionRevocationH\x00R\x11sessionRevocation\x122\n" +
 	"\x06tenant\x18\xac\x02 \x01(\v2\x17.ovgate.v1.TenantRecordH\x00R\x06tenant\x12<\n" +
 	"\x0frevocation_list\x18\x15 \x01(\v2\x11.ovgate.v1.SignedH\x00R\x0erevocationList\x12>\n" +
 	"\rreleased_port\x18\x16 \x01(\v2\x17.ovgate.v1.ReleasedPortH\x00R\freleasedPort\x12'\n" +
@@ -1190,9 +1207,10 @@ var file_ovgate_v1_feed_proto_goTypes = []any{
 	(*Drain)(nil),             // 14: ovgate.v1.Drain
 	(*Revocation)(nil),        // 15: ovgate.v1.Revocation
 	(*PublicationRecord)(nil), // 16: ovgate.v1.PublicationRecord
-	(*TenantRecord)(nil),      // 17: ovgate.v1.TenantRecord
-	(*ReleasedPort)(nil),      // 18: ovgate.v1.ReleasedPort
-	(Role)(0),                 // 19: ovgate.v1.Role
+	(*SessionRevocation)(nil), // 17: ovgate.v1.SessionRevocation
+	(*TenantRecord)(nil),      // 18: ovgate.v1.TenantRecord
+	(*ReleasedPort)(nil),      // 19: ovgate.v1.ReleasedPort
+	(Role)(0),                 // 20: ovgate.v1.Role
 }
 var file_ovgate_v1_feed_proto_depIdxs = []int32{
 	1,  // 0: ovgate.v1.FeedRequest.resumption:type_name -> ovgate.v1.FeedResumption
@@ -1211,19 +1229,20 @@ var file_ovgate_v1_feed_proto_depIdxs = []int32{
 	15, // 13: ovgate.v1.FeedRecord.revocation:type_name -> ovgate.v1.Revocation
 	16, // 14: ovgate.v1.FeedRecord.publication:type_name -> ovgate.v1.PublicationRecord
 	9,  // 15: ovgate.v1.FeedRecord.access:type_name -> ovgate.v1.AccessRecord
-	17, // 16: ovgate.v1.FeedRecord.tenant:type_name -> ovgate.v1.TenantRecord
-	12, // 17: ovgate.v1.FeedRecord.revocation_list:type_name -> ovgate.v1.Signed
-	18, // 18: ovgate.v1.FeedRecord.released_port:type_name -> ovgate.v1.ReleasedPort
-	16, // 19: ovgate.v1.FeedRecord.named_publication:type_name -> ovgate.v1.PublicationRecord
-	19, // 20: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
-	12, // 21: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
-	0,  // 22: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
-	4,  // 23: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
-	23, // [23:24] is the sub-list for method output_type
-	22, // [22:23] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	17, // 16: ovgate.v1.FeedRecord.session_revocation:type_name -> ovgate.v1.SessionRevocation
+	18, // 17: ovgate.v1.FeedRecord.tenant:type_name -> ovgate.v1.TenantRecord
+	12, // 18: ovgate.v1.FeedRecord.revocation_list:type_name -> ovgate.v1.Signed
+	19, // 19: ovgate.v1.FeedRecord.released_port:type_name -> ovgate.v1.ReleasedPort
+	16, // 20: ovgate.v1.FeedRecord.named_publication:type_name -> ovgate.v1.PublicationRecord
+	20, // 21: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
+	12, // 22: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
+	0,  // 23: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
+	4,  // 24: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
+	24, // [24:25] is the sub-list for method output_type
+	23, // [23:24] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_feed_proto_init() }
@@ -1232,6 +1251,7 @@ func file_ovgate_v1_feed_proto_init() {
 		return
 	}
 	file_ovgate_v1_common_proto_init()
+	file_ovgate_v1_revocation_proto_init()
 	file_ovgate_v1_publication_proto_init()
 	file_ovgate_v1_node_proto_init()
 	file_ovgate_v1_tenancy_proto_init()
@@ -1246,6 +1266,7 @@ func file_ovgate_v1_feed_proto_init() {
 		(*FeedRecord_Publication)(nil),
 		(*FeedRecord_Access)(nil),
 		(*FeedRecord_TokenRevocation)(nil),
+		(*FeedRecord_SessionRevocation)(nil),
 		(*FeedRecord_Tenant)(nil),
 		(*FeedRecord_RevocationList)(nil),
 		(*FeedRecord_ReleasedPort)(nil),

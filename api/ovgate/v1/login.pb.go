@@ -319,9 +319,11 @@ func (x *LogoutRequest) GetKeepSessions() bool {
 }
 
 type LogoutResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The gateways that have not confirmed the end of the login's sessions.
+	LaggingGateways []string `protobuf:"bytes,1,rep,name=lagging_gateways,json=laggingGateways,proto3" json:"lagging_gateways,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LogoutResponse) Reset() {
@@ -354,6 +356,13 @@ func (*LogoutResponse) Descriptor() ([]byte, []int) {
 	return file_ovgate_v1_login_proto_rawDescGZIP(), []int{5}
 }
 
+func (x *LogoutResponse) GetLaggingGateways() []string {
+	if x != nil {
+		return x.LaggingGateways
+	}
+	return nil
+}
+
 var File_ovgate_v1_login_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_login_proto_rawDesc = "" +
@@ -377,8 +386,9 @@ const file_ovgate_v1_login_proto_rawDesc = "" +
 	"\blifetime\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\blifetime\"L\n" +
 	"\rLogoutRequest\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12#\n" +
-	"\rkeep_sessions\x18\x02 \x01(\bR\fkeepSessions\"\x10\n" +
-	"\x0eLogoutResponse2\xe6\x01\n" +
+	"\rkeep_sessions\x18\x02 \x01(\bR\fkeepSessions\";\n" +
+	"\x0eLogoutResponse\x12)\n" +
+	"\x10lagging_gateways\x18\x01 \x03(\tR\x0flaggingGateways2\xe6\x01\n" +
 	"\fLoginService\x12[\n" +
 	"\x10GetLoginProvider\x12\".ovgate.v1.GetLoginProviderRequest\x1a#.ovgate.v1.GetLoginProviderResponse\x12:\n" +
 	"\x05Login\x12\x17.ovgate.v1.LoginRequest\x1a\x18.ovgate.v1.LoginResponse\x12=\n" +

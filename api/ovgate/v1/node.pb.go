@@ -2085,7 +2085,7 @@ var File_ovgate_v1_node_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/node.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x15ovgate/v1/admin.proto\x1a\x1bovgate/v1/diagnostics.proto\x1a\x14ovgate/v1/host.proto\x1a\x17ovgate/v1/tenancy.proto\"U\n" +
+	"\x14ovgate/v1/node.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1aovgate/v1/revocation.proto\x1a\x15ovgate/v1/admin.proto\x1a\x1bovgate/v1/diagnostics.proto\x1a\x14ovgate/v1/host.proto\x1a\x17ovgate/v1/tenancy.proto\"U\n" +
 	"\x16RegisterGatewayRequest\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.ovgate.v1.RegistrationR\fregistration\"P\n" +
 	"\x17RegisterGatewayResponse\x125\n" +
@@ -2235,10 +2235,11 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\rReportVerdict\x12\x1f.ovgate.v1.ReportVerdictRequest\x1a .ovgate.v1.ReportVerdictResponse\x12^\n" +
 	"\x11ReportRevocations\x12#.ovgate.v1.ReportRevocationsRequest\x1a$.ovgate.v1.ReportRevocationsResponse\x12L\n" +
 	"\vShareLimits\x12\x1d.ovgate.v1.ShareLimitsRequest\x1a\x1e.ovgate.v1.ShareLimitsResponse\x12L\n" +
-	"\vReportUsage\x12\x1d.ovgate.v1.ReportUsageRequest\x1a\x1e.ovgate.v1.ReportUsageResponse2\xa4\x05\n" +
+	"\vReportUsage\x12\x1d.ovgate.v1.ReportUsageRequest\x1a\x1e.ovgate.v1.ReportUsageResponse2\x81\x06\n" +
 	"\x0eGatewayService\x12O\n" +
 	"\fListSessions\x12\x1e.ovgate.v1.ListSessionsRequest\x1a\x1f.ovgate.v1.ListSessionsResponse\x12R\n" +
-	"\rDeleteSession\x12\x1f.ovgate.v1.DeleteSessionRequest\x1a .ovgate.v1.DeleteSessionResponse\x12X\n" +
+	"\rDeleteSession\x12\x1f.ovgate.v1.DeleteSessionRequest\x1a .ovgate.v1.DeleteSessionResponse\x12[\n" +
+	"\x10ApplyRevocations\x12\".ovgate.v1.ApplyRevocationsRequest\x1a#.ovgate.v1.ApplyRevocationsResponse\x12X\n" +
 	"\x0fCountHostRoutes\x12!.ovgate.v1.CountHostRoutesRequest\x1a\".ovgate.v1.CountHostRoutesResponse\x12F\n" +
 	"\tProbeHost\x12\x1b.ovgate.v1.ProbeHostRequest\x1a\x1c.ovgate.v1.ProbeHostResponse\x12[\n" +
 	"\x10ListVMMigrations\x12\".ovgate.v1.ListVMMigrationsRequest\x1a#.ovgate.v1.ListVMMigrationsResponse\x12@\n" +
@@ -2305,13 +2306,15 @@ var file_ovgate_v1_node_proto_goTypes = []any{
 	(*ShareLimitsRequest)(nil),        // 42: ovgate.v1.ShareLimitsRequest
 	(*ListSessionsRequest)(nil),       // 43: ovgate.v1.ListSessionsRequest
 	(*DeleteSessionRequest)(nil),      // 44: ovgate.v1.DeleteSessionRequest
-	(*ProbeHostRequest)(nil),          // 45: ovgate.v1.ProbeHostRequest
-	(*ListVMMigrationsRequest)(nil),   // 46: ovgate.v1.ListVMMigrationsRequest
-	(*ShareLimitsResponse)(nil),       // 47: ovgate.v1.ShareLimitsResponse
-	(*ListSessionsResponse)(nil),      // 48: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionResponse)(nil),     // 49: ovgate.v1.DeleteSessionResponse
-	(*ProbeHostResponse)(nil),         // 50: ovgate.v1.ProbeHostResponse
-	(*ListVMMigrationsResponse)(nil),  // 51: ovgate.v1.ListVMMigrationsResponse
+	(*ApplyRevocationsRequest)(nil),   // 45: ovgate.v1.ApplyRevocationsRequest
+	(*ProbeHostRequest)(nil),          // 46: ovgate.v1.ProbeHostRequest
+	(*ListVMMigrationsRequest)(nil),   // 47: ovgate.v1.ListVMMigrationsRequest
+	(*ShareLimitsResponse)(nil),       // 48: ovgate.v1.ShareLimitsResponse
+	(*ListSessionsResponse)(nil),      // 49: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionResponse)(nil),     // 50: ovgate.v1.DeleteSessionResponse
+	(*ApplyRevocationsResponse)(nil),  // 51: ovgate.v1.ApplyRevocationsResponse
+	(*ProbeHostResponse)(nil),         // 52: ovgate.v1.ProbeHostResponse
+	(*ListVMMigrationsResponse)(nil),  // 53: ovgate.v1.ListVMMigrationsResponse
 }
 var file_ovgate_v1_node_proto_depIdxs = []int32{
 	36, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
@@ -2352,33 +2355,35 @@ var file_ovgate_v1_node_proto_depIdxs = []int32{
 	31, // 35: ovgate.v1.NodeService.ReportUsage:input_type -> ovgate.v1.ReportUsageRequest
 	43, // 36: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
 	44, // 37: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	25, // 38: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
-	45, // 39: ovgate.v1.GatewayService.ProbeHost:input_type -> ovgate.v1.ProbeHostRequest
-	46, // 40: ovgate.v1.GatewayService.ListVMMigrations:input_type -> ovgate.v1.ListVMMigrationsRequest
-	27, // 41: ovgate.v1.GatewayService.GetLoad:input_type -> ovgate.v1.GetLoadRequest
-	29, // 42: ovgate.v1.GatewayService.TransferSessions:input_type -> ovgate.v1.TransferSessionsRequest
-	33, // 43: ovgate.v1.GatewayService.CollectUsage:input_type -> ovgate.v1.CollectUsageRequest
-	1,  // 44: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 45: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	10, // 46: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	13, // 47: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	16, // 48: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
-	18, // 49: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
-	20, // 50: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	22, // 51: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	24, // 52: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
-	47, // 53: ovgate.v1.NodeService.ShareLimits:output_type -> ovgate.v1.ShareLimitsResponse
-	32, // 54: ovgate.v1.NodeService.ReportUsage:output_type -> ovgate.v1.ReportUsageResponse
-	48, // 55: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	49, // 56: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	26, // 57: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
-	50, // 58: ovgate.v1.GatewayService.ProbeHost:output_type -> ovgate.v1.ProbeHostResponse
-	51, // 59: ovgate.v1.GatewayService.ListVMMigrations:output_type -> ovgate.v1.ListVMMigrationsResponse
-	28, // 60: ovgate.v1.GatewayService.GetLoad:output_type -> ovgate.v1.GetLoadResponse
-	30, // 61: ovgate.v1.GatewayService.TransferSessions:output_type -> ovgate.v1.TransferSessionsResponse
-	34, // 62: ovgate.v1.GatewayService.CollectUsage:output_type -> ovgate.v1.CollectUsageResponse
-	44, // [44:63] is the sub-list for method output_type
-	25, // [25:44] is the sub-list for method input_type
+	45, // 38: ovgate.v1.GatewayService.ApplyRevocations:input_type -> ovgate.v1.ApplyRevocationsRequest
+	25, // 39: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	46, // 40: ovgate.v1.GatewayService.ProbeHost:input_type -> ovgate.v1.ProbeHostRequest
+	47, // 41: ovgate.v1.GatewayService.ListVMMigrations:input_type -> ovgate.v1.ListVMMigrationsRequest
+	27, // 42: ovgate.v1.GatewayService.GetLoad:input_type -> ovgate.v1.GetLoadRequest
+	29, // 43: ovgate.v1.GatewayService.TransferSessions:input_type -> ovgate.v1.TransferSessionsRequest
+	33, // 44: ovgate.v1.GatewayService.CollectUsage:input_type -> ovgate.v1.CollectUsageRequest
+	1,  // 45: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 46: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	10, // 47: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	13, // 48: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	16, // 49: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
+	18, // 50: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
+	20, // 51: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	22, // 52: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	24, // 53: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
+	48, // 54: ovgate.v1.NodeService.ShareLimits:output_type -> ovgate.v1.ShareLimitsResponse
+	32, // 55: ovgate.v1.NodeService.ReportUsage:output_type -> ovgate.v1.ReportUsageResponse
+	49, // 56: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	50, // 57: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	51, // 58: ovgate.v1.GatewayService.ApplyRevocations:output_type -> ovgate.v1.ApplyRevocationsResponse
+	26, // 59: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	52, // 60: ovgate.v1.GatewayService.ProbeHost:output_type -> ovgate.v1.ProbeHostResponse
+	53, // 61: ovgate.v1.GatewayService.ListVMMigrations:output_type -> ovgate.v1.ListVMMigrationsResponse
+	28, // 62: ovgate.v1.GatewayService.GetLoad:output_type -> ovgate.v1.GetLoadResponse
+	30, // 63: ovgate.v1.GatewayService.TransferSessions:output_type -> ovgate.v1.TransferSessionsResponse
+	34, // 64: ovgate.v1.GatewayService.CollectUsage:output_type -> ovgate.v1.CollectUsageResponse
+	45, // [45:65] is the sub-list for method output_type
+	25, // [25:45] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name
@@ -2390,6 +2395,7 @@ func file_ovgate_v1_node_proto_init() {
 		return
 	}
 	file_ovgate_v1_common_proto_init()
+	file_ovgate_v1_revocation_proto_init()
 	file_ovgate_v1_admin_proto_init()
 	file_ovgate_v1_diagnostics_proto_init()
 	file_ovgate_v1_host_proto_init()

@@ -33,6 +33,8 @@ type Record struct {
 	//	*Record_Tombstone
 	//	*Record_Service
 	//	*Record_TokenRevocation
+	//	*Record_SessionRevocation
+	//	*Record_LastRevocationUnixUs
 	//	*Record_Node
 	//	*Record_Gateway
 	//	*Record_Drain
@@ -150,6 +152,24 @@ func (x *Record) GetTokenRevocation() *TokenRevocation {
 		}
 	}
 	return nil
+}
+
+func (x *Record) GetSessionRevocation() *SessionRevocation {
+	if x != nil {
+		if x, ok := x.Body.(*Record_SessionRevocation); ok {
+			return x.SessionRevocation
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetLastRevocationUnixUs() int64 {
+	if x != nil {
+		if x, ok := x.Body.(*Record_LastRevocationUnixUs); ok {
+			return x.LastRevocationUnixUs
+		}
+	}
+	return 0
 }
 
 func (x *Record) GetNode() *StoredNode {
@@ -300,6 +320,15 @@ type Record_TokenRevocation struct {
 	TokenRevocation *TokenRevocation `protobuf:"bytes,60,opt,name=token_revocation,json=tokenRevocation,proto3,oneof"`
 }
 
+type Record_SessionRevocation struct {
+	SessionRevocation *SessionRevocation `protobuf:"bytes,400,opt,name=session_revocation,json=sessionRevocation,proto3,oneof"`
+}
+
+type Record_LastRevocationUnixUs struct {
+	// The highest SessionRevocation.revoked_unix_us so far.
+	LastRevocationUnixUs int64 `protobuf:"varint,401,opt,name=last_revocation_unix_us,json=lastRevocationUnixUs,proto3,oneof"`
+}
+
 type Record_Node struct {
 	// A host or a control node.
 	Node *StoredNode `protobuf:"bytes,7,opt,name=node,proto3,oneof"`
@@ -366,6 +395,10 @@ func (*Record_Tombstone) isRecord_Body() {}
 func (*Record_Service) isRecord_Body() {}
 
 func (*Record_TokenRevocation) isRecord_Body() {}
+
+func (*Record_SessionRevocation) isRecord_Body() {}
+
+func (*Record_LastRevocationUnixUs) isRecord_Body() {}
 
 func (*Record_Node) isRecord_Body() {}
 
@@ -450,8 +483,12 @@ type StoredToken struct {
 	SecretSha256 []byte                 `protobuf:"bytes,2,opt,name=secret_sha256,json=secretSha256,proto3" json:"secret_sha256,omitempty"`
 	// Replaces secret_sha256 if the token has rules. So a control node of 19bcf43, which would ignore them, accepts no secret for it.
 	RestrictedSecretSha256 []byte `protobuf:"bytes,300,opt,name=restricted_secret_sha256,json=restrictedSecretSha256,proto3" json:"restricted_secret_sha256,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The names of the tokens from which this one descends, as far as they existed at its creation.
+	AncestorTokens []string `protobuf:"bytes,400,rep,name=ancestor_tokens,json=ancestorTokens,proto3" json:"ancestor_tokens,omitempty"`
+	// Set for a login whose last renewal gave it no role. It has no access record.
+	IsWithdrawn   bool `protobuf:"varint,401,opt,name=is_withdrawn,json=isWithdrawn,proto3" json:"is_withdrawn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredToken) Reset() {
@@ -503,6 +540,20 @@ func (x *StoredToken) GetRestrictedSecretSha256() []byte {
 		return x.RestrictedSecretSha256
 	}
 	return nil
+}
+
+func (x *StoredToken) GetAncestorTokens() []string {
+	if x != nil {
+		return x.AncestorTokens
+	}
+	return nil
+}
+
+func (x *StoredToken) GetIsWithdrawn() bool {
+	if x != nil {
+		return x.IsWithdrawn
+	}
+	return false
 }
 
 // UnregisteredVM is a running VM that only its host knows. It has the key of the StoredVM that replaces it.
@@ -1012,7 +1063,7 @@ var File_ovgate_v1_record_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\x1a\x17ovgate/v1/tenancy.proto\"\x94\b\n" +
+	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x1aovgate/v1/revocation.proto\x1a\x14ovgate/v1/node.proto\x1a\x17ovgate/v1/tenancy.proto\"\x9e\t\n" +
 	"\x06Record\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x11.ovgate.v1.TenantH\x00R\x06tenant\x12.\n" +
 	"\aoverlay\x18\x02 \x01(\v2\x12.ovgate.v1.OverlayH\x00R\aoverlay\x12.\n" +
@@ -1020,7 +1071,9 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\x02vm\x18\x04 \x01(\v2\x13.ovgate.v1.StoredVMH\x00R\x02vm\x123\n" +
 	"\ttombstone\x18\x05 \x01(\v2\x13.ovgate.v1.LocationH\x00R\ttombstone\x12.\n" +
 	"\aservice\x18\x06 \x01(\v2\x12.ovgate.v1.ServiceH\x00R\aservice\x12G\n" +
-	"\x10token_revocation\x18< \x01(\v2\x1a.ovgate.v1.TokenRevocationH\x00R\x0ftokenRevocation\x12+\n" +
+	"\x10token_revocation\x18< \x01(\v2\x1a.ovgate.v1.TokenRevocationH\x00R\x0ftokenRevocation\x12N\n" +
+	"\x12session_revocation\x18\x90\x03 \x01(\v2\x1c.ovgate.v1.SessionRevocationH\x00R\x11sessionRevocation\x128\n" +
+	"\x17last_revocation_unix_us\x18\x91\x03 \x01(\x03H\x00R\x14lastRevocationUnixUs\x12+\n" +
 	"\x04node\x18\a \x01(\v2\x15.ovgate.v1.StoredNodeH\x00R\x04node\x124\n" +
 	"\agateway\x18\b \x01(\v2\x18.ovgate.v1.StoredGatewayH\x00R\agateway\x12(\n" +
 	"\x05drain\x18\t \x01(\v2\x10.ovgate.v1.DrainH\x00R\x05drain\x127\n" +
@@ -1041,11 +1094,13 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\x04body\"=\n" +
 	"\x0fTokenRevocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\x95\x01\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\xe3\x01\n" +
 	"\vStoredToken\x12&\n" +
 	"\x05token\x18\x01 \x01(\v2\x10.ovgate.v1.TokenR\x05token\x12#\n" +
 	"\rsecret_sha256\x18\x02 \x01(\fR\fsecretSha256\x129\n" +
-	"\x18restricted_secret_sha256\x18\xac\x02 \x01(\fR\x16restrictedSecretSha256\"\x8a\x01\n" +
+	"\x18restricted_secret_sha256\x18\xac\x02 \x01(\fR\x16restrictedSecretSha256\x12(\n" +
+	"\x0fancestor_tokens\x18\x90\x03 \x03(\tR\x0eancestorTokens\x12\"\n" +
+	"\fis_withdrawn\x18\x91\x03 \x01(\bR\visWithdrawn\"\x8a\x01\n" +
 	"\x0eUnregisteredVM\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03vni\x18\x02 \x01(\rR\x03vni\x12\x18\n" +
@@ -1106,26 +1161,27 @@ func file_ovgate_v1_record_proto_rawDescGZIP() []byte {
 
 var file_ovgate_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_ovgate_v1_record_proto_goTypes = []any{
-	(*Record)(nil),          // 0: ovgate.v1.Record
-	(*TokenRevocation)(nil), // 1: ovgate.v1.TokenRevocation
-	(*StoredToken)(nil),     // 2: ovgate.v1.StoredToken
-	(*UnregisteredVM)(nil),  // 3: ovgate.v1.UnregisteredVM
-	(*StoredVM)(nil),        // 4: ovgate.v1.StoredVM
-	(*History)(nil),         // 5: ovgate.v1.History
-	(*Term)(nil),            // 6: ovgate.v1.Term
-	(*StoredNode)(nil),      // 7: ovgate.v1.StoredNode
-	(*StoredGateway)(nil),   // 8: ovgate.v1.StoredGateway
-	(*Tenant)(nil),          // 9: ovgate.v1.Tenant
-	(*Overlay)(nil),         // 10: ovgate.v1.Overlay
-	(*Location)(nil),        // 11: ovgate.v1.Location
-	(*Service)(nil),         // 12: ovgate.v1.Service
-	(*Drain)(nil),           // 13: ovgate.v1.Drain
-	(*Revocation)(nil),      // 14: ovgate.v1.Revocation
-	(*ReleasedPort)(nil),    // 15: ovgate.v1.ReleasedPort
-	(*Signed)(nil),          // 16: ovgate.v1.Signed
-	(*UsageIndex)(nil),      // 17: ovgate.v1.UsageIndex
-	(*Token)(nil),           // 18: ovgate.v1.Token
-	(*Registration)(nil),    // 19: ovgate.v1.Registration
+	(*Record)(nil),            // 0: ovgate.v1.Record
+	(*TokenRevocation)(nil),   // 1: ovgate.v1.TokenRevocation
+	(*StoredToken)(nil),       // 2: ovgate.v1.StoredToken
+	(*UnregisteredVM)(nil),    // 3: ovgate.v1.UnregisteredVM
+	(*StoredVM)(nil),          // 4: ovgate.v1.StoredVM
+	(*History)(nil),           // 5: ovgate.v1.History
+	(*Term)(nil),              // 6: ovgate.v1.Term
+	(*StoredNode)(nil),        // 7: ovgate.v1.StoredNode
+	(*StoredGateway)(nil),     // 8: ovgate.v1.StoredGateway
+	(*Tenant)(nil),            // 9: ovgate.v1.Tenant
+	(*Overlay)(nil),           // 10: ovgate.v1.Overlay
+	(*Location)(nil),          // 11: ovgate.v1.Location
+	(*Service)(nil),           // 12: ovgate.v1.Service
+	(*SessionRevocation)(nil), // 13: ovgate.v1.SessionRevocation
+	(*Drain)(nil),             // 14: ovgate.v1.Drain
+	(*Revocation)(nil),        // 15: ovgate.v1.Revocation
+	(*ReleasedPort)(nil),      // 16: ovgate.v1.ReleasedPort
+	(*Signed)(nil),            // 17: ovgate.v1.Signed
+	(*UsageIndex)(nil),        // 18: ovgate.v1.UsageIndex
+	(*Token)(nil),             // 19: ovgate.v1.Token
+	(*Registration)(nil),      // 20: ovgate.v1.Registration
 }
 var file_ovgate_v1_record_proto_depIdxs = []int32{
 	9,  // 0: ovgate.v1.Record.tenant:type_name -> ovgate.v1.Tenant
@@ -1135,29 +1191,30 @@ var file_ovgate_v1_record_proto_depIdxs = []int32{
 	11, // 4: ovgate.v1.Record.tombstone:type_name -> ovgate.v1.Location
 	12, // 5: ovgate.v1.Record.service:type_name -> ovgate.v1.Service
 	1,  // 6: ovgate.v1.Record.token_revocation:type_name -> ovgate.v1.TokenRevocation
-	7,  // 7: ovgate.v1.Record.node:type_name -> ovgate.v1.StoredNode
-	8,  // 8: ovgate.v1.Record.gateway:type_name -> ovgate.v1.StoredGateway
-	13, // 9: ovgate.v1.Record.drain:type_name -> ovgate.v1.Drain
-	14, // 10: ovgate.v1.Record.revocation:type_name -> ovgate.v1.Revocation
-	15, // 11: ovgate.v1.Record.released_port:type_name -> ovgate.v1.ReleasedPort
-	16, // 12: ovgate.v1.Record.authorities:type_name -> ovgate.v1.Signed
-	3,  // 13: ovgate.v1.Record.unregistered_vm:type_name -> ovgate.v1.UnregisteredVM
-	5,  // 14: ovgate.v1.Record.history:type_name -> ovgate.v1.History
-	17, // 15: ovgate.v1.Record.usage_index:type_name -> ovgate.v1.UsageIndex
-	18, // 16: ovgate.v1.StoredToken.token:type_name -> ovgate.v1.Token
-	11, // 17: ovgate.v1.StoredVM.location:type_name -> ovgate.v1.Location
-	16, // 18: ovgate.v1.StoredVM.grants:type_name -> ovgate.v1.Signed
-	6,  // 19: ovgate.v1.History.terms:type_name -> ovgate.v1.Term
-	19, // 20: ovgate.v1.StoredNode.registration:type_name -> ovgate.v1.Registration
-	16, // 21: ovgate.v1.StoredNode.signed:type_name -> ovgate.v1.Signed
-	19, // 22: ovgate.v1.StoredGateway.registration:type_name -> ovgate.v1.Registration
-	16, // 23: ovgate.v1.StoredGateway.signed:type_name -> ovgate.v1.Signed
-	16, // 24: ovgate.v1.StoredGateway.verdict:type_name -> ovgate.v1.Signed
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	13, // 7: ovgate.v1.Record.session_revocation:type_name -> ovgate.v1.SessionRevocation
+	7,  // 8: ovgate.v1.Record.node:type_name -> ovgate.v1.StoredNode
+	8,  // 9: ovgate.v1.Record.gateway:type_name -> ovgate.v1.StoredGateway
+	14, // 10: ovgate.v1.Record.drain:type_name -> ovgate.v1.Drain
+	15, // 11: ovgate.v1.Record.revocation:type_name -> ovgate.v1.Revocation
+	16, // 12: ovgate.v1.Record.released_port:type_name -> ovgate.v1.ReleasedPort
+	17, // 13: ovgate.v1.Record.authorities:type_name -> ovgate.v1.Signed
+	3,  // 14: ovgate.v1.Record.unregistered_vm:type_name -> ovgate.v1.UnregisteredVM
+	5,  // 15: ovgate.v1.Record.history:type_name -> ovgate.v1.History
+	18, // 16: ovgate.v1.Record.usage_index:type_name -> ovgate.v1.UsageIndex
+	19, // 17: ovgate.v1.StoredToken.token:type_name -> ovgate.v1.Token
+	11, // 18: ovgate.v1.StoredVM.location:type_name -> ovgate.v1.Location
+	17, // 19: ovgate.v1.StoredVM.grants:type_name -> ovgate.v1.Signed
+	6,  // 20: ovgate.v1.History.terms:type_name -> ovgate.v1.Term
+	20, // 21: ovgate.v1.StoredNode.registration:type_name -> ovgate.v1.Registration
+	17, // 22: ovgate.v1.StoredNode.signed:type_name -> ovgate.v1.Signed
+	20, // 23: ovgate.v1.StoredGateway.registration:type_name -> ovgate.v1.Registration
+	17, // 24: ovgate.v1.StoredGateway.signed:type_name -> ovgate.v1.Signed
+	17, // 25: ovgate.v1.StoredGateway.verdict:type_name -> ovgate.v1.Signed
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_record_proto_init() }
@@ -1167,6 +1224,7 @@ func file_ovgate_v1_record_proto_init() {
 	}
 	file_ovgate_v1_admin_proto_init()
 	file_ovgate_v1_common_proto_init()
+	file_ovgate_v1_revocation_proto_init()
 	file_ovgate_v1_node_proto_init()
 	file_ovgate_v1_tenancy_proto_init()
 	file_ovgate_v1_record_proto_msgTypes[0].OneofWrappers = []any{
@@ -1177,6 +1235,8 @@ func file_ovgate_v1_record_proto_init() {
 		(*Record_Tombstone)(nil),
 		(*Record_Service)(nil),
 		(*Record_TokenRevocation)(nil),
+		(*Record_SessionRevocation)(nil),
+		(*Record_LastRevocationUnixUs)(nil),
 		(*Record_Node)(nil),
 		(*Record_Gateway)(nil),
 		(*Record_Drain)(nil),

@@ -32,9 +32,10 @@ type Ticket struct {
 	Tenant          string `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	User            string `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
 	// The name of the token for which the ticket was issued.
-	Token    string `protobuf:"bytes,60,opt,name=token,proto3" json:"token,omitempty"`
-	TenantId string `protobuf:"bytes,61,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
-	Port     uint32 `protobuf:"varint,6,opt,name=port,proto3" json:"port,omitempty"`
+	Token     string     `protobuf:"bytes,60,opt,name=token,proto3" json:"token,omitempty"`
+	TenantId  string     `protobuf:"bytes,61,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Principal *Principal `protobuf:"bytes,400,opt,name=principal,proto3" json:"principal,omitempty"`
+	Port      uint32     `protobuf:"varint,6,opt,name=port,proto3" json:"port,omitempty"`
 	// The VM, or the service's backends in the order in which the gateway tries them.
 	Targets []*Target `protobuf:"bytes,7,rep,name=targets,proto3" json:"targets,omitempty"`
 	Service string    `protobuf:"bytes,8,opt,name=service,proto3" json:"service,omitempty"`
@@ -124,6 +125,13 @@ func (x *Ticket) GetTenantId() string {
 		return x.TenantId
 	}
 	return ""
+}
+
+func (x *Ticket) GetPrincipal() *Principal {
+	if x != nil {
+		return x.Principal
+	}
+	return nil
 }
 
 func (x *Ticket) GetPort() uint32 {
@@ -1235,7 +1243,7 @@ var File_ovgate_v1_session_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17ovgate/v1/session.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\"\xf5\x02\n" +
+	"\x17ovgate/v1/session.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1aovgate/v1/revocation.proto\"\xaa\x03\n" +
 	"\x06Ticket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12*\n" +
@@ -1243,7 +1251,8 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04user\x18\x05 \x01(\tR\x04user\x12\x14\n" +
 	"\x05token\x18< \x01(\tR\x05token\x12\x1b\n" +
-	"\ttenant_id\x18= \x01(\tR\btenantId\x12\x12\n" +
+	"\ttenant_id\x18= \x01(\tR\btenantId\x123\n" +
+	"\tprincipal\x18\x90\x03 \x01(\v2\x14.ovgate.v1.PrincipalR\tprincipal\x12\x12\n" +
 	"\x04port\x18\x06 \x01(\rR\x04port\x12+\n" +
 	"\atargets\x18\a \x03(\v2\x11.ovgate.v1.TargetR\atargets\x12\x18\n" +
 	"\aservice\x18\b \x01(\tR\aservice\x12\x16\n" +
@@ -1366,25 +1375,27 @@ var file_ovgate_v1_session_proto_goTypes = []any{
 	(*VerdictAnswer)(nil),    // 12: ovgate.v1.VerdictAnswer
 	(*SessionAnswer)(nil),    // 13: ovgate.v1.SessionAnswer
 	(*GatewayAddress)(nil),   // 14: ovgate.v1.GatewayAddress
-	(*Location)(nil),         // 15: ovgate.v1.Location
-	(*Signed)(nil),           // 16: ovgate.v1.Signed
+	(*Principal)(nil),        // 15: ovgate.v1.Principal
+	(*Location)(nil),         // 16: ovgate.v1.Location
+	(*Signed)(nil),           // 17: ovgate.v1.Signed
 }
 var file_ovgate_v1_session_proto_depIdxs = []int32{
-	2,  // 0: ovgate.v1.Ticket.targets:type_name -> ovgate.v1.Target
-	1,  // 1: ovgate.v1.Ticket.conditions:type_name -> ovgate.v1.TicketConditions
-	15, // 2: ovgate.v1.Target.location:type_name -> ovgate.v1.Location
-	16, // 3: ovgate.v1.Open.ticket:type_name -> ovgate.v1.Signed
-	9,  // 4: ovgate.v1.Attach.download:type_name -> ovgate.v1.ReceiverState
-	5,  // 5: ovgate.v1.Attach.failover:type_name -> ovgate.v1.FailoverRequest
-	16, // 6: ovgate.v1.FailoverRequest.ticket:type_name -> ovgate.v1.Signed
-	9,  // 7: ovgate.v1.Attached.upload:type_name -> ovgate.v1.ReceiverState
-	16, // 8: ovgate.v1.VerdictAnswer.verdict:type_name -> ovgate.v1.Signed
-	14, // 9: ovgate.v1.SessionAnswer.gateways:type_name -> ovgate.v1.GatewayAddress
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	15, // 0: ovgate.v1.Ticket.principal:type_name -> ovgate.v1.Principal
+	2,  // 1: ovgate.v1.Ticket.targets:type_name -> ovgate.v1.Target
+	1,  // 2: ovgate.v1.Ticket.conditions:type_name -> ovgate.v1.TicketConditions
+	16, // 3: ovgate.v1.Target.location:type_name -> ovgate.v1.Location
+	17, // 4: ovgate.v1.Open.ticket:type_name -> ovgate.v1.Signed
+	9,  // 5: ovgate.v1.Attach.download:type_name -> ovgate.v1.ReceiverState
+	5,  // 6: ovgate.v1.Attach.failover:type_name -> ovgate.v1.FailoverRequest
+	17, // 7: ovgate.v1.FailoverRequest.ticket:type_name -> ovgate.v1.Signed
+	9,  // 8: ovgate.v1.Attached.upload:type_name -> ovgate.v1.ReceiverState
+	17, // 9: ovgate.v1.VerdictAnswer.verdict:type_name -> ovgate.v1.Signed
+	14, // 10: ovgate.v1.SessionAnswer.gateways:type_name -> ovgate.v1.GatewayAddress
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_session_proto_init() }
@@ -1393,6 +1404,7 @@ func file_ovgate_v1_session_proto_init() {
 		return
 	}
 	file_ovgate_v1_common_proto_init()
+	file_ovgate_v1_revocation_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -653,6 +653,7 @@ type SessionSnapshot struct {
 	User       string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
 	Service    string                 `protobuf:"bytes,4,opt,name=service,proto3" json:"service,omitempty"`
 	Token      string                 `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
+	Principal  *Principal             `protobuf:"bytes,400,opt,name=principal,proto3" json:"principal,omitempty"`
 	// As IP:PORT.
 	ClientEndpoint string           `protobuf:"bytes,6,opt,name=client_endpoint,json=clientEndpoint,proto3" json:"client_endpoint,omitempty"`
 	AttachKey      []byte           `protobuf:"bytes,7,opt,name=attach_key,json=attachKey,proto3" json:"attach_key,omitempty"`
@@ -732,6 +733,13 @@ func (x *SessionSnapshot) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *SessionSnapshot) GetPrincipal() *Principal {
+	if x != nil {
+		return x.Principal
+	}
+	return nil
 }
 
 func (x *SessionSnapshot) GetClientEndpoint() string {
@@ -2350,7 +2358,7 @@ var File_ovgate_v1_transfer_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\n" +
-	"\x18ovgate/v1/transfer.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x17ovgate/v1/session.proto\"C\n" +
+	"\x18ovgate/v1/transfer.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1aovgate/v1/revocation.proto\x1a\x17ovgate/v1/session.proto\"C\n" +
 	"\rTransferHello\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\x06R\breceiver\"\x91\x03\n" +
@@ -2386,14 +2394,15 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\x15TransferCapacityQuery\"c\n" +
 	"\x10TransferCapacity\x12,\n" +
 	"\x12free_session_count\x18\x01 \x01(\rR\x10freeSessionCount\x12!\n" +
-	"\fsilent_hosts\x18\x02 \x03(\tR\vsilentHosts\"\xa8\x04\n" +
+	"\fsilent_hosts\x18\x02 \x03(\tR\vsilentHosts\"\xdd\x04\n" +
 	"\x0fSessionSnapshot\x12 \n" +
 	"\ffrozen_at_ns\x18\x01 \x01(\x03R\n" +
 	"frozenAtNs\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04user\x18\x03 \x01(\tR\x04user\x12\x18\n" +
 	"\aservice\x18\x04 \x01(\tR\aservice\x12\x14\n" +
-	"\x05token\x18\x05 \x01(\tR\x05token\x12'\n" +
+	"\x05token\x18\x05 \x01(\tR\x05token\x123\n" +
+	"\tprincipal\x18\x90\x03 \x01(\v2\x14.ovgate.v1.PrincipalR\tprincipal\x12'\n" +
 	"\x0fclient_endpoint\x18\x06 \x01(\tR\x0eclientEndpoint\x12\x1d\n" +
 	"\n" +
 	"attach_key\x18\a \x01(\fR\tattachKey\x12)\n" +
@@ -2625,8 +2634,9 @@ var file_ovgate_v1_transfer_proto_goTypes = []any{
 	(*ReceiveSnapshot)(nil),       // 21: ovgate.v1.ReceiveSnapshot
 	(*FragmentSnapshot)(nil),      // 22: ovgate.v1.FragmentSnapshot
 	(*GuestWriteSnapshot)(nil),    // 23: ovgate.v1.GuestWriteSnapshot
-	(*Target)(nil),                // 24: ovgate.v1.Target
-	(*Failure)(nil),               // 25: ovgate.v1.Failure
+	(*Principal)(nil),             // 24: ovgate.v1.Principal
+	(*Target)(nil),                // 25: ovgate.v1.Target
+	(*Failure)(nil),               // 26: ovgate.v1.Failure
 }
 var file_ovgate_v1_transfer_proto_depIdxs = []int32{
 	3,  // 0: ovgate.v1.TransferMessage.key:type_name -> ovgate.v1.TransferKey
@@ -2637,31 +2647,32 @@ var file_ovgate_v1_transfer_proto_depIdxs = []int32{
 	8,  // 5: ovgate.v1.TransferMessage.capacity:type_name -> ovgate.v1.TransferCapacity
 	9,  // 6: ovgate.v1.TransferStore.session:type_name -> ovgate.v1.SessionSnapshot
 	0,  // 7: ovgate.v1.TransferStep.kind:type_name -> ovgate.v1.TransferStepKind
-	24, // 8: ovgate.v1.SessionSnapshot.target:type_name -> ovgate.v1.Target
-	13, // 9: ovgate.v1.SessionSnapshot.streams:type_name -> ovgate.v1.StreamsSnapshot
-	19, // 10: ovgate.v1.SessionSnapshot.guest:type_name -> ovgate.v1.ConnectionSnapshot
-	10, // 11: ovgate.v1.SessionSnapshot.plain_client:type_name -> ovgate.v1.PlainClientSnapshot
-	11, // 12: ovgate.v1.PlainClientSnapshot.hidden_silence:type_name -> ovgate.v1.HiddenSilenceSnapshot
-	3,  // 13: ovgate.v1.FailoverTicket.key:type_name -> ovgate.v1.TransferKey
-	9,  // 14: ovgate.v1.FailoverTicket.session:type_name -> ovgate.v1.SessionSnapshot
-	25, // 15: ovgate.v1.StreamsSnapshot.guest_failure:type_name -> ovgate.v1.Failure
-	16, // 16: ovgate.v1.StreamsSnapshot.to_guest:type_name -> ovgate.v1.DirectionSnapshot
-	16, // 17: ovgate.v1.StreamsSnapshot.to_client:type_name -> ovgate.v1.DirectionSnapshot
-	18, // 18: ovgate.v1.StreamsSnapshot.output:type_name -> ovgate.v1.SenderSnapshot
-	15, // 19: ovgate.v1.StreamsSnapshot.attachment:type_name -> ovgate.v1.AttachmentSnapshot
-	14, // 20: ovgate.v1.StreamsSnapshot.published:type_name -> ovgate.v1.PublishedSnapshot
-	25, // 21: ovgate.v1.AttachmentSnapshot.result:type_name -> ovgate.v1.Failure
-	25, // 22: ovgate.v1.AttachmentSnapshot.cause:type_name -> ovgate.v1.Failure
-	17, // 23: ovgate.v1.DirectionSnapshot.receiver:type_name -> ovgate.v1.ReceiverSnapshot
-	20, // 24: ovgate.v1.ConnectionSnapshot.send:type_name -> ovgate.v1.SendSnapshot
-	21, // 25: ovgate.v1.ConnectionSnapshot.receive:type_name -> ovgate.v1.ReceiveSnapshot
-	23, // 26: ovgate.v1.ConnectionSnapshot.write:type_name -> ovgate.v1.GuestWriteSnapshot
-	22, // 27: ovgate.v1.ReceiveSnapshot.fragments:type_name -> ovgate.v1.FragmentSnapshot
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	24, // 8: ovgate.v1.SessionSnapshot.principal:type_name -> ovgate.v1.Principal
+	25, // 9: ovgate.v1.SessionSnapshot.target:type_name -> ovgate.v1.Target
+	13, // 10: ovgate.v1.SessionSnapshot.streams:type_name -> ovgate.v1.StreamsSnapshot
+	19, // 11: ovgate.v1.SessionSnapshot.guest:type_name -> ovgate.v1.ConnectionSnapshot
+	10, // 12: ovgate.v1.SessionSnapshot.plain_client:type_name -> ovgate.v1.PlainClientSnapshot
+	11, // 13: ovgate.v1.PlainClientSnapshot.hidden_silence:type_name -> ovgate.v1.HiddenSilenceSnapshot
+	3,  // 14: ovgate.v1.FailoverTicket.key:type_name -> ovgate.v1.TransferKey
+	9,  // 15: ovgate.v1.FailoverTicket.session:type_name -> ovgate.v1.SessionSnapshot
+	26, // 16: ovgate.v1.StreamsSnapshot.guest_failure:type_name -> ovgate.v1.Failure
+	16, // 17: ovgate.v1.StreamsSnapshot.to_guest:type_name -> ovgate.v1.DirectionSnapshot
+	16, // 18: ovgate.v1.StreamsSnapshot.to_client:type_name -> ovgate.v1.DirectionSnapshot
+	18, // 19: ovgate.v1.StreamsSnapshot.output:type_name -> ovgate.v1.SenderSnapshot
+	15, // 20: ovgate.v1.StreamsSnapshot.attachment:type_name -> ovgate.v1.AttachmentSnapshot
+	14, // 21: ovgate.v1.StreamsSnapshot.published:type_name -> ovgate.v1.PublishedSnapshot
+	26, // 22: ovgate.v1.AttachmentSnapshot.result:type_name -> ovgate.v1.Failure
+	26, // 23: ovgate.v1.AttachmentSnapshot.cause:type_name -> ovgate.v1.Failure
+	17, // 24: ovgate.v1.DirectionSnapshot.receiver:type_name -> ovgate.v1.ReceiverSnapshot
+	20, // 25: ovgate.v1.ConnectionSnapshot.send:type_name -> ovgate.v1.SendSnapshot
+	21, // 26: ovgate.v1.ConnectionSnapshot.receive:type_name -> ovgate.v1.ReceiveSnapshot
+	23, // 27: ovgate.v1.ConnectionSnapshot.write:type_name -> ovgate.v1.GuestWriteSnapshot
+	22, // 28: ovgate.v1.ReceiveSnapshot.fragments:type_name -> ovgate.v1.FragmentSnapshot
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_transfer_proto_init() }
@@ -2670,6 +2681,7 @@ func file_ovgate_v1_transfer_proto_init() {
 		return
 	}
 	file_ovgate_v1_common_proto_init()
+	file_ovgate_v1_revocation_proto_init()
 	file_ovgate_v1_session_proto_init()
 	file_ovgate_v1_transfer_proto_msgTypes[1].OneofWrappers = []any{
 		(*TransferMessage_Store)(nil),

@@ -151,6 +151,8 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 		}
 	case *ovgatev1.FeedRecord_TokenRevocation:
 		callHandler(receiver.handler.TokenRevocation, body.TokenRevocation)
+	case *ovgatev1.FeedRecord_SessionRevocation:
+		callHandler(receiver.handler.SessionRevocation, body.SessionRevocation)
 	case *ovgatev1.FeedRecord_Tenant:
 		callHandler(receiver.handler.Tenant, body.Tenant)
 	case *ovgatev1.FeedRecord_HostRemoval:

@@ -58,7 +58,8 @@ type Handler struct {
 
 	HostRemoval func(name string)
 	// TokenRevocation names a deleted token whose sessions must end.
-	TokenRevocation func(name string)
+	TokenRevocation   func(name string)
+	SessionRevocation func(*ovgatev1.SessionRevocation)
 	// Tenant receives no deletion for a tenant that a snapshot lacks, since a control node of 19bcf43 sends none of them.
 	Tenant func(*ovgatev1.TenantRecord)
 	// Location receives records in any order. A snapshot includes the deletions of the last hour.

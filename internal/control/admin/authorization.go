@@ -73,7 +73,8 @@ func authorizeProcedure(caller directory.Caller, procedure string) error {
 func checkSuspension(ctx context.Context, state *directory.State) error {
 	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
 		switch call.Spec().Procedure {
-		case ovgatev1connect.AdminServiceDeleteTokenProcedure, ovgatev1connect.AdminServiceRevokeUserProcedure, ovgatev1connect.AdminServiceUnpublishServiceProcedure:
+		case ovgatev1connect.AdminServiceDeleteTokenProcedure, ovgatev1connect.AdminServiceRevokeUserProcedure, ovgatev1connect.AdminServiceUnpublishServiceProcedure,
+			ovgatev1connect.AdminServiceDeleteSessionProcedure:
 			return nil
 		}
 	}

@@ -24,6 +24,7 @@ const (
 	// maxLoginRequestSize holds an ID token with 200 groups of 200 bytes.
 	maxLoginRequestSize = 64 << 10
 	maxSubjectLength    = 255
+	maxEmailLength      = 256
 )
 
 // loginServer implements LoginService. Its callers are anonymous until their ID token is verified.
@@ -81,6 +82,7 @@ func (server *loginServer) Login(ctx context.Context, request *ovgatev1.LoginReq
 	}
 	identity, err := server.verifier.Verify(ctx, request.Tenant, provider, request.IdToken)
 	now := time.Now()
+	age := max(0, now.Sub(identity.IssuedAt))
 	switch {
 	case errors.Is(err, idtoken.ErrUnavailable):
 		return nil, directory.NewError(connect.CodeUnavailable, "%v", err)
@@ -88,12 +90,18 @@ func (server *loginServer) Login(ctx context.Context, request *ovgatev1.LoginReq
 		return nil, directory.NewError(connect.CodeUnauthenticated, "the ID token is invalid: %.300s", err)
 	case len(identity.Subject) > maxSubjectLength:
 		return nil, directory.NewError(connect.CodeUnauthenticated, "the ID token's subject has %d bytes, expected at most %d", len(identity.Subject), maxSubjectLength)
+	case len(identity.Email) > maxEmailLength:
+		return nil, directory.NewError(connect.CodeUnauthenticated, "the ID token's email has %d bytes, expected at most %d", len(identity.Email), maxEmailLength)
+	case identity.IssuedAt.IsZero():
+		return nil, directory.NewError(connect.CodeUnauthenticated, "the ID token has no claim \"iat\", which OpenID Connect requires")
+	case age >= directory.LoginLifetime:
+		return nil, directory.NewError(connect.CodeUnauthenticated, "the ID token was issued %s ago, expected less than %s: get a new one from the provider", age.Round(time.Second), directory.LoginLifetime)
 	case server.limiter.AdmitRequest(request.Tenant, now) != 0:
 		return nil, directory.NewError(connect.CodeUnavailable, "tenant %q exceeds %d logins per second at this control node", request.Tenant, tenantRequestRate)
 	}
 	template := &ovgatev1.Token{
 		Tenant: request.Tenant, User: identity.User, Role: directory.SelectRole(provider, identity.Groups), OidcIssuer: provider.Issuer, OidcSubject: identity.Subject,
-		CreatedAt: timestamppb.New(now), ExpiresAt: timestamppb.New(now.Add(directory.LoginLifetime)),
+		Email: identity.Email, CreatedAt: timestamppb.New(now), ExpiresAt: timestamppb.New(now.Add(directory.LoginLifetime - age)),
 	}
 	response := &ovgatev1.LoginResponse{}
 	var created *ovgatev1.StoredToken
@@ -139,13 +147,22 @@ func (server *loginServer) Logout(ctx context.Context, request *ovgatev1.LogoutR
 	if err != nil {
 		return nil, err
 	}
-	return &ovgatev1.LogoutResponse{}, server.AuditLog.Write(ctx, server.Mirror.Catalog, describeLoginCall(ctx, "logout"), func(transaction *directory.Transaction) ([]audit.Record, error) {
+	var name string
+	if err := server.AuditLog.Write(ctx, server.Mirror.Catalog, describeLoginCall(ctx, "logout"), func(transaction *directory.Transaction) ([]audit.Record, error) {
 		stored, err := transaction.FindLogin(request.Secret)
 		if err != nil {
 			return nil, err
 		}
-		return describeLogin(stored.Token, slog.Bool("keep_sessions", request.KeepSessions)), transaction.DeleteToken("", stored.Token.Name, request.KeepSessions)
-	})
+		name = stored.Token.Name
+		return describeLogin(stored.Token, slog.Bool("keep_sessions", request.KeepSessions)), transaction.DeleteToken("", name, request.KeepSessions)
+	}); err != nil {
+		return nil, err
+	}
+	response := &ovgatev1.LogoutResponse{}
+	if !request.KeepSessions {
+		response.LaggingGateways, _ = server.deliverRevocations(ctx, &ovgatev1.ApplyRevocationsRequest{Tokens: []string{name}})
+	}
+	return response, nil
 }
 
 func describeLoginCall(ctx context.Context, event string) audit.Record {

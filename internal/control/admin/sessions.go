@@ -3,8 +3,10 @@ package admin
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -200,29 +202,36 @@ func (server *Server) DeleteSession(ctx context.Context, request *ovgatev1.Delet
 	if err != nil {
 		return nil, err
 	}
-	// The audit record needs the outcome, also if the client disconnects.
-	isDeleted, isInTransfer, failed := server.deleteAtGateways(context.WithoutCancel(ctx), &ovgatev1.DeleteSessionRequest{Id: request.Id, Tenant: tenant})
+	id, _ := strconv.ParseUint(request.Id, 16, 64) // It matches sessionIDPattern.
+	var revocation *ovgatev1.SessionRevocation
+	if err := server.writeChange(ctx, func(transaction *directory.Transaction) (_ []audit.Record, err error) {
+		revocation, err = transaction.RevokeSession(tenant, id)
+		return []audit.Record{{slog.String("tenant", tenant), slog.String("session", request.Id)}}, err
+	}); err != nil {
+		return nil, err
+	}
+	// A gateway of version 0.2.0 ignores the stored revocation, so this continues if the client disconnects.
+	isDeleted, isInTransfer, failed := server.deleteAtGateways(context.WithoutCancel(ctx), &ovgatev1.DeleteSessionRequest{Id: request.Id, Tenant: tenant}, revocation)
 	if !isDeleted {
 		failed = server.addRelayingGateways(ctx, "", failed)
 	}
 	switch {
 	case isDeleted:
-		server.newAuditLogger(ctx).Info("audit", "session", request.Id)
 		return &ovgatev1.DeleteSessionResponse{}, nil
 	case len(failed) > 0:
-		server.newAuditLogger(ctx).Info("audit", "session", request.Id, audit.UnknownOutcome)
 		return nil, directory.NewError(connect.CodeDeadlineExceeded, "session %s was not found, but these gateways did not answer: %s", request.Id, strings.Join(failed, ", "))
 	case isInTransfer:
-		return nil, directory.NewError(connect.CodeAborted, "session %s has been between two gateways for %s, and is not deleted", request.Id, gatewayCallTimeout)
+		return nil, directory.NewError(connect.CodeAborted, "session %s has been between two gateways for %s, and has not ended yet", request.Id, gatewayCallTimeout)
 	}
 	return nil, directory.NewError(connect.CodeNotFound, "session %s does not exist", request.Id)
 }
 
 // deleteAtGateways repeats request at every gateway while the session is in transfer. As in a listing, it can
 // move between two answers, so it counts as absent only after maxListingRoundCount rounds in a row without it.
-func (server *Server) deleteAtGateways(ctx context.Context, request *ovgatev1.DeleteSessionRequest) (isDeleted, isInTransfer bool, failed []string) {
+// A gateway that has revocation ends the session by itself, and reports that even if the session has gone.
+func (server *Server) deleteAtGateways(ctx context.Context, request *ovgatev1.DeleteSessionRequest, revocation *ovgatev1.SessionRevocation) (isDeleted, isInTransfer bool, failed []string) {
 	for absenceCount, startTime := 0, time.Now(); ; {
-		var wasDeleted, wasInTransfer atomic.Bool
+		var wasDeleted, wasSelected, wasInTransfer atomic.Bool
 		failed = append(failed, server.callGateways(ctx, func(registration *ovgatev1.Registration) bool {
 			return !slices.Contains(failed, registration.Name)
 		}, func(ctx context.Context, _ *ovgatev1.Registration, client ovgatev1connect.GatewayServiceClient) error {
@@ -234,8 +243,18 @@ func (server *Server) deleteAtGateways(ctx context.Context, request *ovgatev1.De
 			case connect.CodeOf(err) != connect.CodeNotFound:
 				return err
 			}
-			return nil
+			response, err := client.ApplyRevocations(ctx, &ovgatev1.ApplyRevocationsRequest{Revocation: revocation})
+			if response.GetHasSelectedSession() {
+				wasSelected.Store(true)
+			}
+			if connect.CodeOf(err) == connect.CodeUnimplemented {
+				return nil
+			}
+			return err
 		})...)
+		if wasSelected.Load() && !wasInTransfer.Load() {
+			wasDeleted.Store(true)
+		}
 		if absenceCount++; wasInTransfer.Load() {
 			absenceCount = 0
 		}

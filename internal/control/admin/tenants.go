@@ -50,8 +50,9 @@ func (server *Server) UpdateTenant(ctx context.Context, request *ovgatev1.Update
 		return nil, err
 	}
 	response := &ovgatev1.UpdateTenantResponse{CaPin: server.GetAuthorityPin(), LaggingGateways: server.listLaggingGateways()}
-	return response, server.writeChange(ctx, func(transaction *directory.Transaction) ([]audit.Record, error) {
-		err := transaction.UpdateTenant(request)
+	var revocation *ovgatev1.SessionRevocation
+	err = server.writeChange(ctx, func(transaction *directory.Transaction) (_ []audit.Record, err error) {
+		revocation, err = transaction.UpdateTenant(request)
 		if err == nil && request.IdentityProvider != nil {
 			err = transaction.UpdateIdentityProvider(request.Name, request.IdentityProvider, internalEndpoints)
 		}
@@ -63,12 +64,22 @@ func (server *Server) UpdateTenant(ctx context.Context, request *ovgatev1.Update
 		return describeChange(request.Name, request.Name, slog.Uint64("max_sessions", uint64(tenant.GetMaxSessions())),
 			slog.Uint64("max_mbit", uint64(tenant.GetMaxMbit())), slog.Bool("suspended", tenant.GetSuspended()), describeProvider(tenant.GetIdentityProvider())), err
 	})
+	if err == nil && revocation != nil {
+		unconfirmed, _ := server.deliverRevocations(ctx, &ovgatev1.ApplyRevocationsRequest{Revocation: revocation})
+		response.LaggingGateways = slices.Compact(slices.Sorted(slices.Values(append(response.LaggingGateways, unconfirmed...))))
+	}
+	return response, err
 }
 
 // DeleteTenant implements AdminService.
 func (server *Server) DeleteTenant(ctx context.Context, request *ovgatev1.DeleteTenantRequest) (*ovgatev1.DeleteTenantResponse, error) {
-	return &ovgatev1.DeleteTenantResponse{}, server.writeParts(ctx, func(transaction *directory.Transaction, _ int) ([]audit.Record, bool, error) {
-		done, err := transaction.DeleteTenant(request.Name, server.Mirror.Catalog.MaxWriteCount())
-		return describeChange(request.Name, request.Name), done, err
-	})
+	var revocation *ovgatev1.SessionRevocation
+	if err := server.writeParts(ctx, func(transaction *directory.Transaction, _ int) (_ []audit.Record, _ bool, err error) {
+		revocation, err = transaction.DeleteTenant(request.Name, server.Mirror.Catalog.MaxWriteCount())
+		return describeChange(request.Name, request.Name), revocation != nil, err
+	}); err != nil {
+		return nil, err
+	}
+	unconfirmed, _ := server.deliverRevocations(ctx, &ovgatev1.ApplyRevocationsRequest{Revocation: revocation})
+	return &ovgatev1.DeleteTenantResponse{LaggingGateways: unconfirmed}, nil
 }

@@ -88,7 +88,7 @@ func (server *Server) DeleteToken(ctx context.Context, request *ovgatev1.DeleteT
 	})
 	sortByTenantAndName(response.CreatedTokens)
 	if !request.KeepSessions {
-		response.LaggingGateways = server.listLaggingGateways()
+		response.LaggingGateways, _ = server.deliverRevocations(ctx, &ovgatev1.ApplyRevocationsRequest{Tokens: []string{request.Name}})
 	}
 	return response, nil
 }

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"log/slog"
-	"slices"
 
 	"connectrpc.com/connect"
 
@@ -19,36 +18,32 @@ func (server *Server) RevokeUser(ctx context.Context, request *ovgatev1.RevokeUs
 	if err != nil {
 		return nil, err
 	}
-	revocation := directory.UserRevocation{Tenant: tenant, User: request.User, LastToken: caller.Name}
-	response := &ovgatev1.RevokeUserResponse{}
-	// A session outlives its token's expiry, and then also the token's record.
-	listing := &ovgatev1.ListSessionsResponse{}
-	if tenant != "" && request.User != "" {
-		listing = server.collectSessions(ctx, &ovgatev1.ListSessionsRequest{Tenant: tenant, User: request.User})
-	}
-	for _, session := range listing.Sessions {
-		revocation.SessionTokens = append(revocation.SessionTokens, session.Token)
-	}
-	revocation.SessionTokens = slices.Compact(slices.Sorted(slices.Values(revocation.SessionTokens)))
-
-	deletedByPart := map[int][]*ovgatev1.Token{}
+	revocation := &directory.UserRevocation{Tenant: tenant, User: request.User, LastToken: caller.Name}
+	parts := map[int]directory.RevocationPart{}
 	if err := server.writeParts(ctx, func(transaction *directory.Transaction, partIndex int) (records []audit.Record, isLast bool, err error) {
-		deletedByPart[partIndex], isLast, err = transaction.RevokeUser(revocation, server.Mirror.Catalog.MaxWriteCount())
-		if err == nil && partIndex == 0 && len(deletedByPart[0])+len(listing.Sessions)+len(listing.UnreachableGateways) == 0 {
-			err = directory.NewError(connect.CodeNotFound, "user %.80q has no token and no session in tenant %q", request.User, tenant)
-		}
+		parts[partIndex], err = transaction.RevokeUser(revocation, server.Mirror.Catalog.MaxWriteCount())
 		records = describeChange(tenant, request.User)
-		for _, token := range deletedByPart[partIndex] {
+		for _, token := range parts[partIndex].DeletedTokens {
 			records = append(records, describeChange(tenant, token.Name, slog.String("revoked_user", request.User))...)
 		}
-		return records, isLast, err
+		return records, parts[partIndex].IsLast, err
 	}); err != nil {
 		return nil, err
 	}
-	for _, deleted := range deletedByPart {
-		response.DeletedTokens = append(response.DeletedTokens, deleted...)
+	response := &ovgatev1.RevokeUserResponse{}
+	var deliveries []*ovgatev1.ApplyRevocationsRequest
+	for _, part := range parts {
+		delivery := &ovgatev1.ApplyRevocationsRequest{Revocation: part.Sessions}
+		for _, token := range part.DeletedTokens {
+			delivery.Tokens = append(delivery.Tokens, token.Name)
+		}
+		response.DeletedTokens, deliveries = append(response.DeletedTokens, part.DeletedTokens...), append(deliveries, delivery)
 	}
 	sortByTenantAndName(response.DeletedTokens)
-	response.LaggingGateways = slices.Compact(slices.Sorted(slices.Values(append(server.listLaggingGateways(), listing.UnreachableGateways...))))
+	var hasSession bool
+	response.LaggingGateways, hasSession = server.deliverRevocations(ctx, deliveries...)
+	if !hasSession && len(response.DeletedTokens)+len(response.LaggingGateways) == 0 {
+		return nil, directory.NewError(connect.CodeNotFound, "user %.80q has no token and no session in tenant %q", request.User, tenant)
+	}
 	return response, nil
 }

@@ -35,7 +35,7 @@ func planConditionalOffer(offer plannedOffer, state *directory.State, caller dir
 	}
 	offer.ticket = &ovgatev1.Ticket{
 		Id: random.Uint64(), Incarnation: original.Incarnation, ExpiresUptimeMs: conditions.IssuedUptimeMs + uint64(lifetime.Milliseconds()),
-		Tenant: original.Tenant, TenantId: original.TenantId, User: original.User, Token: original.Token,
+		Tenant: original.Tenant, TenantId: original.TenantId, User: original.User, Token: original.Token, Principal: original.Principal,
 		Port: original.Port, Service: original.Service, Targets: original.Targets, Conditions: conditions,
 	}
 	return &offer

@@ -151,10 +151,12 @@ func planOffers(state *directory.State, target destination, caller directory.Cal
 	}
 	candidates = removeDegraded(candidates)
 	var offers []plannedOffer
+	principal := state.DescribePrincipal(caller)
 	for _, gateway := range selectGateways(candidates, findTargetZone(state, target, candidates), random) {
 		ticket := &ovgatev1.Ticket{
 			Id: random.Uint64(), Incarnation: gateway.Record.Registration.Incarnation, ExpiresUptimeMs: gateway.computeTicketExpiry(now),
 			Tenant: target.vms[0].Tenant, TenantId: target.tenantID, User: caller.User, Token: caller.Name, Port: target.port, Service: target.service,
+			Principal: principal,
 		}
 		for _, vm := range target.vms {
 			if len(ticket.Targets) < maxTargetCount && gateway.hearsHosts(vm.Location) {

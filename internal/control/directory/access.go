@@ -39,7 +39,9 @@ func ComputeServiceDigest(service *ovgatev1.Service) feed.AccessDigest {
 func computeRecordDigest(record *ovgatev1.Record) feed.AccessDigest {
 	switch body := record.GetBody().(type) {
 	case *ovgatev1.Record_Token:
-		return ComputeTokenDigest(body.Token.Token)
+		if !body.Token.IsWithdrawn {
+			return ComputeTokenDigest(body.Token.Token)
+		}
 	case *ovgatev1.Record_Vm:
 		return ComputeVMDigest(body.Vm)
 	case *ovgatev1.Record_Service:

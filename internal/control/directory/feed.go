@@ -48,6 +48,8 @@ func newFeedRecord(entry Entry) *ovgatev1.FeedRecord {
 		}
 	case *ovgatev1.Record_TokenRevocation:
 		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_TokenRevocation{TokenRevocation: body.TokenRevocation.Name}}
+	case *ovgatev1.Record_SessionRevocation:
+		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_SessionRevocation{SessionRevocation: body.SessionRevocation}}
 	case *ovgatev1.Record_Tombstone:
 		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Location{Location: body.Tombstone}}
 	case *ovgatev1.Record_Node:

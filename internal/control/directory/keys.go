@@ -12,7 +12,7 @@ import (
 )
 
 // derivedKeyPrefixes are those of the keys that follow from their record.
-var derivedKeyPrefixes = []string{tenantKey, overlayKey, tokenKey, tokenRevocationKey, vmKey, serviceKey, hostKey, controlKey, gatewayKey, drainKey, revocationKey, releasedPortKey}
+var derivedKeyPrefixes = []string{tenantKey, overlayKey, tokenKey, tokenRevocationKey, sessionRevocationKey, vmKey, serviceKey, hostKey, controlKey, gatewayKey, drainKey, revocationKey, releasedPortKey}
 
 // DecodeRecord fails unless value is a record that belongs under key. A later version's record type needs a prefix of its own.
 func DecodeRecord(key string, value []byte) (*ovgatev1.Record, error) {
@@ -39,6 +39,8 @@ func deriveKey(record *ovgatev1.Record) string {
 		return tokenKey + body.Token.Token.GetName()
 	case *ovgatev1.Record_TokenRevocation:
 		return tokenRevocationKey + body.TokenRevocation.Name
+	case *ovgatev1.Record_SessionRevocation:
+		return formatSessionRevocationKey(body.SessionRevocation)
 	case *ovgatev1.Record_Vm:
 		return vmKey + GetVMID(body.Vm.Location).String()
 	case *ovgatev1.Record_Tombstone:

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 // ends all of its sessions and its renewals, and the store has one record for each login.
 
 const (
-	// LoginLifetime is the time for which a login outlasts the provider's last consent.
+	// LoginLifetime is the time for which a login outlasts the provider's last consent, which is the issue of an ID token.
 	LoginLifetime = time.Hour
 	// expiredLoginRetention is how long an expired login can be renewed.
 	expiredLoginRetention = 14 * 24 * time.Hour
@@ -71,7 +72,7 @@ func (state *State) FindLogin(secret string) (*ovgatev1.StoredToken, error) {
 	return stored, err
 }
 
-// RenewLogin gives the login with secret the role and expiry of current, which describes the same user.
+// RenewLogin gives the login with secret the role, expiry and email address of current, which describes the same user.
 // A login without a role expires at now. The result is the login's token.
 func (transaction *Transaction) RenewLogin(secret string, current *ovgatev1.Token, now time.Time) (*ovgatev1.Token, error) {
 	previous, err := transaction.FindLogin(secret)
@@ -82,13 +83,16 @@ func (transaction *Transaction) RenewLogin(secret string, current *ovgatev1.Toke
 		return nil, NewError(connect.CodeUnauthenticated, "the ID token belongs to another user or provider than the login")
 	}
 	stored, expiry := proto.CloneOf(previous), previous.Token.ExpiresAt.AsTime()
+	stored.Token.Email = cmp.Or(current.Email, stored.Token.Email)
 	switch {
 	case current.Role == "" && expiry.After(now):
-		stored.Token.ExpiresAt = timestamppb.New(now)
+		stored.Token.ExpiresAt, stored.IsWithdrawn = timestamppb.New(now), true
 	case current.Role == "", current.Role == stored.Token.Role && current.ExpiresAt.AsTime().Sub(expiry) < minRenewalGain:
-		return previous.Token, nil
 	default:
-		stored.Token.Role, stored.Token.ExpiresAt = current.Role, current.ExpiresAt
+		stored.Token.Role, stored.Token.ExpiresAt, stored.IsWithdrawn = current.Role, current.ExpiresAt, false
+	}
+	if proto.Equal(stored, previous) {
+		return previous.Token, nil
 	}
 	transaction.setRecord(tokenKey+stored.Token.Name, &ovgatev1.Record{Body: &ovgatev1.Record_Token{Token: stored}})
 	return stored.Token, nil

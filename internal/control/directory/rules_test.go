@@ -93,7 +93,7 @@ func TestUserRevocationInPartsEndsWithTheCallersToken(t *testing.T) {
 		return stored.Token.Name
 	}
 	kept := addToken(&ovgatev1.Token{Tenant: "blue", User: "alice"})
-	revocation := UserRevocation{Tenant: "red", User: "alice", SessionTokens: []string{"gone"}, LastToken: addToken(&ovgatev1.Token{Tenant: "red", User: "alice"})}
+	revocation := &UserRevocation{Tenant: "red", User: "alice", LastToken: addToken(&ovgatev1.Token{Tenant: "red", User: "alice"})}
 	for range 5 {
 		addToken(&ovgatev1.Token{Tenant: "red", User: "alice", OidcIssuer: "issuer"})
 		addToken(&ovgatev1.Token{Tenant: "red", User: "bob", AncestorUsers: []string{"alice"}})
@@ -102,14 +102,14 @@ func TestUserRevocationInPartsEndsWithTheCallersToken(t *testing.T) {
 		if transaction.Tokens[revocation.LastToken] == nil {
 			t.Fatal("the caller's token was deleted before the last part")
 		}
-		var err error
 		earlierCount, _ := transaction.Size()
-		_, done, err = transaction.RevokeUser(revocation, 5)
+		part, err := transaction.RevokeUser(revocation, 5)
+		done = part.IsLast
 		if writeCount, _ := transaction.Size(); err != nil || writeCount-earlierCount > 5 {
 			t.Fatalf("a part made %d writes with the error %v, expected at most 5", writeCount-earlierCount, err)
 		}
 	}
-	if len(transaction.Tokens) != 1 || transaction.Tokens[kept] == nil || len(transaction.tokenRevocations) != 12 {
-		t.Errorf("%d tokens and %d revocations remain, expected the other tenant's token and 12", len(transaction.Tokens), len(transaction.tokenRevocations))
+	if len(transaction.Tokens) != 1 || transaction.Tokens[kept] == nil || len(transaction.accessRevocations) != 2*11 {
+		t.Errorf("%d tokens and %d revocations remain, expected the other tenant's token, and those of 11 tokens and 11 parts", len(transaction.Tokens), len(transaction.accessRevocations))
 	}
 }

@@ -75,14 +75,14 @@ type State struct {
 	vmsByAddress    map[overlayAddress]*ovgatev1.StoredVM
 	vmsByProviderID map[string]*ovgatev1.StoredVM
 	// vmsByUUID has the VMs whose provider ID is a UUID in another spelling than libvirt's, under that of libvirt.
-	vmsByUUID        map[string]*ovgatev1.StoredVM
-	vmCountByVNI     map[uint32]int
-	quotaUsage       map[string]int // bytes by tenant
-	tokensByHint     map[string]*ovgatev1.StoredToken
-	tokenRevocations map[string]*ovgatev1.TokenRevocation // by token name
-	revocationCounts map[string]int                       // of tokenRevocations, by tenant
-	publications     publicationIndex
-	unregistered     unregisteredIndex
+	vmsByUUID         map[string]*ovgatev1.StoredVM
+	vmCountByVNI      map[uint32]int
+	quotaUsage        map[string]int // bytes by tenant
+	tokensByHint      map[string]*ovgatev1.StoredToken
+	accessRevocations map[string]*ovgatev1.Record // each TokenRevocation and SessionRevocation, by key
+	revocationCounts  map[string]int              // of accessRevocations, by tenant
+	publications      publicationIndex
+	unregistered      unregisteredIndex
 
 	revocations       map[string]*ovgatev1.Revocation // by node name
 	serverRevocations map[string]*ovgatev1.Revocation // by node name
@@ -92,30 +92,30 @@ type State struct {
 // NewState returns a State without records.
 func NewState() *State {
 	return &State{
-		Tenants:          map[string]*ovgatev1.Tenant{},
-		Overlays:         map[uint32]*Overlay{},
-		Tokens:           map[string]*ovgatev1.StoredToken{},
-		VMs:              map[model.VMID]*ovgatev1.StoredVM{},
-		Tombstones:       map[model.VMID]*ovgatev1.Location{},
-		Services:         map[string]*ovgatev1.Service{},
-		Hosts:            map[string]*ovgatev1.StoredNode{},
-		Controls:         map[string]*ovgatev1.StoredNode{},
-		Gateways:         map[model.IncarnationID]*ovgatev1.StoredGateway{},
-		Drains:           map[string]*ovgatev1.Drain{},
-		entries:          map[string]Entry{},
-		overlaysByName:   nameIndex[Overlay]{},
-		vmsByName:        vmNameIndex{},
-		servicesByName:   nameIndex[ovgatev1.Service]{},
-		vmsByAddress:     map[overlayAddress]*ovgatev1.StoredVM{},
-		vmsByProviderID:  map[string]*ovgatev1.StoredVM{},
-		vmsByUUID:        map[string]*ovgatev1.StoredVM{},
-		vmCountByVNI:     map[uint32]int{},
-		quotaUsage:       map[string]int{},
-		tokensByHint:     map[string]*ovgatev1.StoredToken{},
-		tokenRevocations: map[string]*ovgatev1.TokenRevocation{},
-		revocationCounts: map[string]int{},
-		publications:     newPublicationIndex(),
-		unregistered:     newUnregisteredIndex(),
+		Tenants:           map[string]*ovgatev1.Tenant{},
+		Overlays:          map[uint32]*Overlay{},
+		Tokens:            map[string]*ovgatev1.StoredToken{},
+		VMs:               map[model.VMID]*ovgatev1.StoredVM{},
+		Tombstones:        map[model.VMID]*ovgatev1.Location{},
+		Services:          map[string]*ovgatev1.Service{},
+		Hosts:             map[string]*ovgatev1.StoredNode{},
+		Controls:          map[string]*ovgatev1.StoredNode{},
+		Gateways:          map[model.IncarnationID]*ovgatev1.StoredGateway{},
+		Drains:            map[string]*ovgatev1.Drain{},
+		entries:           map[string]Entry{},
+		overlaysByName:    nameIndex[Overlay]{},
+		vmsByName:         vmNameIndex{},
+		servicesByName:    nameIndex[ovgatev1.Service]{},
+		vmsByAddress:      map[overlayAddress]*ovgatev1.StoredVM{},
+		vmsByProviderID:   map[string]*ovgatev1.StoredVM{},
+		vmsByUUID:         map[string]*ovgatev1.StoredVM{},
+		vmCountByVNI:      map[uint32]int{},
+		quotaUsage:        map[string]int{},
+		tokensByHint:      map[string]*ovgatev1.StoredToken{},
+		accessRevocations: map[string]*ovgatev1.Record{},
+		revocationCounts:  map[string]int{},
+		publications:      newPublicationIndex(),
+		unregistered:      newUnregisteredIndex(),
 
 		revocations:       map[string]*ovgatev1.Revocation{},
 		serverRevocations: map[string]*ovgatev1.Revocation{},
@@ -166,8 +166,11 @@ func (state *State) updateIndexes(entry Entry, add bool) {
 		updateIndex(state.Tokens, body.Token.Token.GetName(), body.Token, add)
 		updateIndex(state.tokensByHint, admission.TokenHint(GetSecretHash(body.Token)), body.Token, add)
 	case *ovgatev1.Record_TokenRevocation:
-		updateIndex(state.tokenRevocations, body.TokenRevocation.Name, body.TokenRevocation, add)
+		updateIndex(state.accessRevocations, deriveKey(entry.Record), entry.Record, add)
 		updateCount(state.revocationCounts, body.TokenRevocation.Tenant, add)
+	case *ovgatev1.Record_SessionRevocation:
+		updateIndex(state.accessRevocations, deriveKey(entry.Record), entry.Record, add)
+		updateCount(state.revocationCounts, body.SessionRevocation.Tenant, add)
 	case *ovgatev1.Record_Vm:
 		state.updateVMIndexes(body.Vm, add)
 	case *ovgatev1.Record_UnregisteredVm:

@@ -52,10 +52,10 @@ func (state *State) DescribeTenant(name string) *ovgatev1.Tenant {
 	return tenant
 }
 
-// UpdateTenant stores the settings that request has, and keeps the others.
-func (transaction *Transaction) UpdateTenant(request *ovgatev1.UpdateTenantRequest) error {
+// UpdateTenant stores the settings that request has, and keeps the others. It returns the revocation that a suspension stores, or nil.
+func (transaction *Transaction) UpdateTenant(request *ovgatev1.UpdateTenantRequest) (*ovgatev1.SessionRevocation, error) {
 	if err := transaction.CheckTenant(request.Name); err != nil {
-		return err
+		return nil, err
 	}
 	tenant := transaction.DescribeTenant(request.Name)
 	if request.MaxSessions != nil {
@@ -68,7 +68,11 @@ func (transaction *Transaction) UpdateTenant(request *ovgatev1.UpdateTenantReque
 		tenant.Suspended = *request.Suspended
 	}
 	transaction.setRecord(tenantKey+tenant.Name, &ovgatev1.Record{Body: &ovgatev1.Record_Tenant{Tenant: tenant}})
-	return nil
+	if !request.GetSuspended() {
+		return nil, nil
+	}
+	// A gateway may never see the state above, if the suspension ends soon.
+	return transaction.storeRevocation(&ovgatev1.SessionRevocation{Tenant: tenant.Name, IsSuspension: true}), nil
 }
 
 // CheckTenant fails unless the named tenant exists.
@@ -106,25 +110,25 @@ func (state *State) ListOutdatedNodes() (names []string) {
 	return slices.Compact(names)
 }
 
-// DeleteTenant removes a tenant without overlays, and revokes its tokens. It makes at most maxWriteCount
-// writes, which is 2 or more, and the caller repeats it until done. The tenant goes last, so that no token outlives it.
-func (transaction *Transaction) DeleteTenant(name string, maxWriteCount int) (done bool, err error) {
+// DeleteTenant removes a tenant without overlays, and revokes its tokens and sessions. It makes at most maxWriteCount writes, which
+// is 3 or more, and the caller repeats it until it returns the revocation. The tenant goes last, so that no token outlives it.
+func (transaction *Transaction) DeleteTenant(name string, maxWriteCount int) (*ovgatev1.SessionRevocation, error) {
 	if err := transaction.CheckTenant(name); err != nil {
-		return false, err
+		return nil, err
 	}
 	for _, overlay := range transaction.Overlays {
 		if overlay.Tenant == name {
-			return false, NewError(connect.CodeFailedPrecondition, "tenant %q still has overlay %q: delete it first", name, overlay.Name)
+			return nil, NewError(connect.CodeFailedPrecondition, "tenant %q still has overlay %q: delete it first", name, overlay.Name)
 		}
 	}
 	for _, stored := range transaction.Tokens {
 		if stored.Token.Tenant == name {
 			transaction.removeToken(stored.Token, false)
-			if maxWriteCount -= 2; maxWriteCount < 2 {
-				return false, nil
+			if maxWriteCount -= 2; maxWriteCount < 1+revocationWriteCount {
+				return nil, nil
 			}
 		}
 	}
 	transaction.setRecord(tenantKey+name, nil)
-	return true, nil
+	return transaction.storeRevocation(&ovgatev1.SessionRevocation{Tenant: name}), nil
 }

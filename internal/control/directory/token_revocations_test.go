@@ -92,7 +92,7 @@ func TestUndeliveredRevocationsStopOnlyTheCreationOfTokens(t *testing.T) {
 }
 
 func TestTenantDeletionRevokesItsTokensWithinTheWriteLimit(t *testing.T) {
-	for maxWriteCount := 2; maxWriteCount < 9; maxWriteCount++ {
+	for maxWriteCount := 3; maxWriteCount < 9; maxWriteCount++ {
 		transaction := newTenantTransaction(t, "10.0.0.0/24")
 		requireCode(t, "delete overlay", transaction.DeleteOverlay("red", "net"), success)
 		var names []string
@@ -101,8 +101,8 @@ func TestTenantDeletionRevokesItsTokensWithinTheWriteLimit(t *testing.T) {
 		}
 		for isDone := false; !isDone; {
 			before, _ := transaction.Size()
-			var err error
-			isDone, err = transaction.DeleteTenant("red", maxWriteCount)
+			revocation, err := transaction.DeleteTenant("red", maxWriteCount)
+			isDone = revocation != nil
 			requireCode(t, "delete tenant", err, success)
 			if after, _ := transaction.Size(); after-before > maxWriteCount {
 				t.Fatalf("a part has %d writes, expected at most %d", after-before, maxWriteCount)
@@ -123,7 +123,7 @@ func TestTenantStoredWithoutAnIDDiffersFromItsSuccessor(t *testing.T) {
 		}
 		isUsed[id] = true
 		requireCode(t, "repeated creation", transaction.CreateTenant("red"), connect.CodeAlreadyExists)
-		_, err := transaction.DeleteTenant("red", 2)
+		_, err := transaction.DeleteTenant("red", 3)
 		requireCode(t, "deletion", err, success)
 		requireCode(t, "creation", transaction.CreateTenant("red"), success)
 	}

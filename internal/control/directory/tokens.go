@@ -78,6 +78,7 @@ func (transaction *Transaction) CreateToken(stored *ovgatev1.StoredToken) error 
 	if err := transaction.checkRevocationCount(token.Tenant); err != nil {
 		return err
 	}
+	stored.AncestorTokens = transaction.listAncestorTokens(token.CreatorToken)
 	return transaction.setTenantRecord(tokenKey+token.Name, &ovgatev1.Record{Body: &ovgatev1.Record_Token{Token: stored}})
 }
 
@@ -128,14 +129,30 @@ func (transaction *Transaction) removeToken(token *ovgatev1.Token, keepsSessions
 	}
 }
 
-// ListCreatedTokens returns the tokens that the named one created, directly or through one of the result.
-func (state *State) ListCreatedTokens(name string) []*ovgatev1.Token {
+// listAncestorTokens returns StoredToken.AncestorTokens for a token of the named creator. A deleted token is
+// never deleted again and is left out, so the list does not grow when a token is replaced by its successor.
+func (state *State) listAncestorTokens(creator string) (names []string) {
+	// A token is newer than its creator, so there is no cycle.
+	for stored := state.Tokens[creator]; stored != nil; stored = state.Tokens[stored.Token.CreatorToken] {
+		names = append(names, stored.Token.Name)
+		if len(stored.AncestorTokens) > 0 {
+			return slices.DeleteFunc(append(names, stored.AncestorTokens...), func(name string) bool { return state.Tokens[name] == nil })
+		}
+	}
+	return names
+}
+
+// ListCreatedTokens returns the tokens that descend from the named one, also through tokens that no longer exist.
+func (state *State) ListCreatedTokens(name string) (created []*ovgatev1.Token) {
+	// The other descendants have no AncestorTokens, and are found through their creators.
 	byCreator := map[string][]*ovgatev1.Token{}
 	for _, stored := range state.Tokens {
-		byCreator[stored.Token.CreatorToken] = append(byCreator[stored.Token.CreatorToken], stored.Token)
+		if token := stored.Token; token.CreatorToken == name || slices.Contains(stored.AncestorTokens, name) {
+			created = append(created, token)
+		} else {
+			byCreator[token.CreatorToken] = append(byCreator[token.CreatorToken], token)
+		}
 	}
-	// A token is newer than its creator, so there is no cycle.
-	created := byCreator[name]
 	for index := 0; index < len(created); index++ {
 		created = append(created, byCreator[created[index].Name]...)
 	}

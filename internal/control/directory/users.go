@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 )
 
 // maxAncestorCount bounds Token.AncestorUsers.
@@ -13,52 +14,95 @@ const maxAncestorCount = 32
 
 // ListLineage returns AncestorUsers for a token that the caller creates. An operator is no user of a tenant.
 func (caller Caller) ListLineage() []string {
-	if caller.Role == RoleOperator || caller.User == "" || slices.Contains(caller.AncestorUsers, caller.User) {
-		return caller.AncestorUsers
+	lineage := slices.Clone(caller.AncestorUsers)
+	for _, name := range []string{caller.User, caller.Email} {
+		if caller.Role != RoleOperator && name != "" && !slices.Contains(lineage, name) {
+			lineage = append(lineage, name)
+		}
 	}
-	return append(slices.Clone(caller.AncestorUsers), caller.User)
+	return lineage
 }
 
-// UserRevocation selects what RevokeUser ends.
+// UserRevocation selects what RevokeUser ends, and holds its progress.
 type UserRevocation struct {
 	Tenant, User string
-	// SessionTokens names the tokens of the user's sessions. The store may no longer have them.
-	SessionTokens []string
 	// LastToken is deleted after all others, so that its holder can finish the revocation.
 	LastToken string
+
+	// names and subjects have User, and those of the logins with that name or address, also of ones that an earlier call has deleted.
+	names    map[string]bool
+	subjects map[loginSubject]bool
 }
 
-// RevokeUser removes the user's tokens and their descendants, and ends their sessions. It makes at most
-// maxWriteCount writes, which is 2 or more, and the caller repeats it until done.
-func (transaction *Transaction) RevokeUser(revocation UserRevocation, maxWriteCount int) (deleted []*ovgatev1.Token, done bool, err error) {
+type loginSubject struct{ issuer, subject string }
+
+// RevocationPart is the result of one call of RevokeUser.
+type RevocationPart struct {
+	DeletedTokens []*ovgatev1.Token
+	Sessions      *ovgatev1.SessionRevocation
+	IsLast        bool
+}
+
+// RevokeUser removes the user's tokens and their descendants, and ends their sessions, also those of tokens that the store
+// no longer has. It makes at most maxWriteCount writes, which is 4 or more, and the caller repeats it until the last part.
+func (transaction *Transaction) RevokeUser(revocation *UserRevocation, maxWriteCount int) (part RevocationPart, err error) {
 	if err := transaction.CheckTenant(revocation.Tenant); err != nil {
-		return nil, false, err
+		return part, err
 	}
-	if revocation.User == "" {
-		return nil, false, NewError(connect.CodeInvalidArgument, "user is empty")
+	if revocation.User == "" || len(revocation.User) > maxTextLength {
+		return part, NewError(connect.CodeInvalidArgument, "user has %d bytes, expected 1 to %d", len(revocation.User), maxTextLength)
 	}
-	var pending, last []*ovgatev1.Token
-	for _, name := range revocation.SessionTokens {
-		if name != "" && transaction.Tokens[name] == nil && transaction.tokenRevocations[name] == nil {
-			pending = append(pending, &ovgatev1.Token{Name: name, Tenant: revocation.Tenant})
+	pending := revocation.listTokens(transaction.State)
+	// The deletion of a token must always succeed. Nothing else bounds the revocations without one.
+	if len(pending) == 0 {
+		if err := transaction.checkRevocationCount(revocation.Tenant); err != nil {
+			return part, err
 		}
 	}
-	for name, stored := range transaction.Tokens {
-		switch token := stored.Token; {
-		case token.Tenant != revocation.Tenant || token.User != revocation.User && !slices.Contains(token.AncestorUsers, revocation.User):
-		case name == revocation.LastToken:
-			last = append(last, token)
-		default:
-			pending = append(pending, token)
-		}
-	}
-	pending = append(pending, last...)
-	count := min(len(pending), maxWriteCount/2)
-	for _, token := range pending[:count] {
-		if transaction.Tokens[token.Name] != nil {
-			deleted = append(deleted, token)
-		}
+	part.DeletedTokens = pending[:min(len(pending), (maxWriteCount-revocationWriteCount)/2)]
+	part.IsLast = len(part.DeletedTokens) == len(pending)
+	digests := []uint64{wire.ComputeUserDigest(revocation.User)}
+	for _, token := range part.DeletedTokens {
 		transaction.removeToken(token, false)
+		if revocation.isOwnLogin(token) {
+			digests = append(digests, wire.ComputeUserDigest(token.User), wire.ComputeSubjectDigest(token.OidcIssuer, token.OidcSubject))
+		}
 	}
-	return deleted, count == len(pending), nil
+	slices.Sort(digests)
+	// Each part stores one, since the user's remaining tokens can open sessions until the last.
+	part.Sessions = transaction.storeRevocation(&ovgatev1.SessionRevocation{Tenant: revocation.Tenant, UserDigests: slices.Compact(digests)})
+	return part, nil
+}
+
+func (revocation *UserRevocation) isOwnLogin(token *ovgatev1.Token) bool {
+	name := wire.NormalizeUser(revocation.User)
+	return token.OidcIssuer != "" && (wire.NormalizeUser(token.User) == name || wire.NormalizeUser(token.Email) == name)
+}
+
+// listTokens returns the tokens to delete, in order. The user's own logins are late, since they lead to its other names.
+func (revocation *UserRevocation) listTokens(state *State) []*ovgatev1.Token {
+	if revocation.names == nil {
+		revocation.names, revocation.subjects = map[string]bool{wire.NormalizeUser(revocation.User): true}, map[loginSubject]bool{}
+	}
+	var others, logins []*ovgatev1.Token
+	for _, stored := range state.Tokens {
+		switch token := stored.Token; {
+		case token.Tenant != revocation.Tenant:
+		case revocation.isOwnLogin(token):
+			// Token.Email adds no name, since anyone can enter another's address at some providers.
+			revocation.names[wire.NormalizeUser(token.User)], revocation.subjects[loginSubject{token.OidcIssuer, token.OidcSubject}] = true, true
+			logins = append(logins, token)
+		default:
+			others = append(others, token)
+		}
+	}
+	isRevoked := func(name string) bool { return name != "" && revocation.names[wire.NormalizeUser(name)] }
+	tokens := append(slices.DeleteFunc(others, func(token *ovgatev1.Token) bool {
+		return !isRevoked(token.User) && !isRevoked(token.Email) && !slices.ContainsFunc(token.AncestorUsers, isRevoked) &&
+			!revocation.subjects[loginSubject{token.OidcIssuer, token.OidcSubject}]
+	}), logins...)
+	if index := slices.IndexFunc(tokens, func(token *ovgatev1.Token) bool { return token.Name == revocation.LastToken }); index >= 0 {
+		return slices.Concat(tokens[:index], tokens[index+1:], tokens[index:index+1])
+	}
+	return tokens
 }

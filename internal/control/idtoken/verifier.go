@@ -27,8 +27,11 @@ var ErrUnavailable = errors.New("the identity provider's keys are unavailable")
 type Identity struct {
 	Subject string
 	// User is the verified email address, or else Subject.
-	User   string
-	Groups []string
+	User string
+	// Email may be unverified, and so must grant nothing.
+	Email    string
+	IssuedAt time.Time
+	Groups   []string
 	// GroupError says why Groups is empty, if the token has no usable claim.
 	GroupError error
 }
@@ -110,9 +113,9 @@ func verifyToken(ctx context.Context, cache *keyCache, provider *ovgatev1.Identi
 	if verified.Subject == "" {
 		return Identity{}, errors.New("it has no subject")
 	}
-	identity := Identity{Subject: verified.Subject, User: verified.Subject}
-	if email := decodeString(claims["email"]); email != "" && isTrue(claims["email_verified"]) {
-		identity.User = email
+	identity := Identity{Subject: verified.Subject, User: verified.Subject, Email: decodeString(claims["email"]), IssuedAt: verified.IssuedAt}
+	if identity.Email != "" && isTrue(claims["email_verified"]) {
+		identity.User = identity.Email
 	}
 	identity.Groups, identity.GroupError = decodeGroups(claims, provider.GroupClaim)
 	// Anyone can enter another's address at some providers.

@@ -113,6 +113,10 @@ func decodeRequest(key transfer.Key, snapshot *ovgatev1.SessionSnapshot) (Reques
 	request := Request{
 		ID: uint64(key.Session), Tenant: snapshot.Tenant, User: snapshot.User, Service: snapshot.Service, Token: snapshot.Token, Port: key.GuestPort, Client: client,
 		Targets: []Target{{Name: target.Name, VNI: model.VNI(target.Vni), Address: address, Location: location}}, AllowsFailover: snapshot.AllowsFailover,
+		Principal: snapshot.Principal,
+	}
+	if request.Principal == nil {
+		request.Principal = wire.InferPrincipal(request.User, time.Now().Add(time.Duration(snapshot.StartedAtNs-snapshot.FrozenAtNs)))
 	}
 	if snapshot.PlainClient == nil {
 		request.AttachKey = (*[ed25519.PublicKeySize]byte)(snapshot.AttachKey)

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/gateway/clientleg"
 	"github.com/ovgate/ovgate/internal/gateway/session"
 	"github.com/ovgate/ovgate/internal/gateway/tenancy"
@@ -31,6 +32,8 @@ type Request struct {
 	Client         netip.AddrPort
 	// Token names the token of the session's ticket. It is empty for a published service.
 	Token string
+	// Principal is immutable once the session is admitted.
+	Principal *ovgatev1.Principal
 	// Account paces and meters the session. It is nil for a health check.
 	Account *tenancy.Account
 	// IsInherited is set for a session of Config.Predecessor. It is exempt from its tenant's shares of the
@@ -49,9 +52,10 @@ type Request struct {
 // IsTransferable reports whether the session's client can follow it to another gateway.
 func (request *Request) IsTransferable() bool { return request.AttachKey != nil }
 
-// GetPrincipal returns the Tenant and Token of a session with PresenceHeld. They never change, so any goroutine may call it.
+// GetPrincipal returns the ID, Tenant, Token and Principal of a session with PresenceHeld. They never change, so any goroutine may call it.
 func (found FoundSession) GetPrincipal() *Request {
-	return &Request{Tenant: found.session.request.Tenant, Token: found.session.request.Token}
+	request := &found.session.request
+	return &Request{ID: request.ID, Tenant: request.Tenant, Token: request.Token, Principal: request.Principal}
 }
 
 // Plain describes a session whose client leg is plain TCP: FIN is FIN, and a reset is RST.

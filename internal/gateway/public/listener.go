@@ -164,7 +164,7 @@ func (c *connection) startSession() {
 // refuse resets a connection that no backup has confirmed.
 func (c *connection) refuse() {
 	unix.Close(c.descriptor)
-	c.server.config.Gateway.ReleasePublicSession(c.request.Tenant)
+	c.server.config.Gateway.ReleasePublicSession(&c.request)
 	c.OnEnd()
 }
 

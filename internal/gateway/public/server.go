@@ -47,7 +47,7 @@ type Gateway interface {
 	AdmitPublicSession(request *loop.Request) bool
 	// StartPublicSession takes over descriptor, and reports whether an event loop has it.
 	StartPublicSession(request loop.Request, descriptor int) bool
-	ReleasePublicSession(tenant string)
+	ReleasePublicSession(request *loop.Request)
 	CheckHealth(request loop.Request)
 	CountRefusal(reason string)
 	CountSYNFlood()

@@ -71,6 +71,9 @@ const (
 	// GatewayServiceDeleteSessionProcedure is the fully-qualified name of the GatewayService's
 	// DeleteSession RPC.
 	GatewayServiceDeleteSessionProcedure = "/ovgate.v1.GatewayService/DeleteSession"
+	// GatewayServiceApplyRevocationsProcedure is the fully-qualified name of the GatewayService's
+	// ApplyRevocations RPC.
+	GatewayServiceApplyRevocationsProcedure = "/ovgate.v1.GatewayService/ApplyRevocations"
 	// GatewayServiceCountHostRoutesProcedure is the fully-qualified name of the GatewayService's
 	// CountHostRoutes RPC.
 	GatewayServiceCountHostRoutesProcedure = "/ovgate.v1.GatewayService/CountHostRoutes"
@@ -490,6 +493,8 @@ func (UnimplementedNodeServiceHandler) ReportUsage(context.Context, *v1.ReportUs
 type GatewayServiceClient interface {
 	ListSessions(context.Context, *v1.ListSessionsRequest) (*v1.ListSessionsResponse, error)
 	DeleteSession(context.Context, *v1.DeleteSessionRequest) (*v1.DeleteSessionResponse, error)
+	// ApplyRevocations returns once the gateway refuses the revoked sessions. It resets the open ones within 250 ms.
+	ApplyRevocations(context.Context, *v1.ApplyRevocationsRequest) (*v1.ApplyRevocationsResponse, error)
 	// CountHostRoutes counts the VMs whose newest location at the gateway depends on a host.
 	CountHostRoutes(context.Context, *v1.CountHostRoutesRequest) (*v1.CountHostRoutesResponse, error)
 	// ProbeHost measures one round trip on the data path.
@@ -525,6 +530,12 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+GatewayServiceDeleteSessionProcedure,
 			connect.WithSchema(gatewayServiceMethods.ByName("DeleteSession")),
+			connect.WithClientOptions(opts...),
+		),
+		applyRevocations: connect.NewClient[v1.ApplyRevocationsRequest, v1.ApplyRevocationsResponse](
+			httpClient,
+			baseURL+GatewayServiceApplyRevocationsProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("ApplyRevocations")),
 			connect.WithClientOptions(opts...),
 		),
 		countHostRoutes: connect.NewClient[v1.CountHostRoutesRequest, v1.CountHostRoutesResponse](
@@ -570,6 +581,7 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 type gatewayServiceClient struct {
 	listSessions     *connect.Client[v1.ListSessionsRequest, v1.ListSessionsResponse]
 	deleteSession    *connect.Client[v1.DeleteSessionRequest, v1.DeleteSessionResponse]
+	applyRevocations *connect.Client[v1.ApplyRevocationsRequest, v1.ApplyRevocationsResponse]
 	countHostRoutes  *connect.Client[v1.CountHostRoutesRequest, v1.CountHostRoutesResponse]
 	probeHost        *connect.Client[v1.ProbeHostRequest, v1.ProbeHostResponse]
 	listVMMigrations *connect.Client[v1.ListVMMigrationsRequest, v1.ListVMMigrationsResponse]
@@ -590,6 +602,15 @@ func (c *gatewayServiceClient) ListSessions(ctx context.Context, req *v1.ListSes
 // DeleteSession calls ovgate.v1.GatewayService.DeleteSession.
 func (c *gatewayServiceClient) DeleteSession(ctx context.Context, req *v1.DeleteSessionRequest) (*v1.DeleteSessionResponse, error) {
 	response, err := c.deleteSession.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ApplyRevocations calls ovgate.v1.GatewayService.ApplyRevocations.
+func (c *gatewayServiceClient) ApplyRevocations(ctx context.Context, req *v1.ApplyRevocationsRequest) (*v1.ApplyRevocationsResponse, error) {
+	response, err := c.applyRevocations.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -654,6 +675,8 @@ func (c *gatewayServiceClient) CollectUsage(ctx context.Context, req *v1.Collect
 type GatewayServiceHandler interface {
 	ListSessions(context.Context, *v1.ListSessionsRequest) (*v1.ListSessionsResponse, error)
 	DeleteSession(context.Context, *v1.DeleteSessionRequest) (*v1.DeleteSessionResponse, error)
+	// ApplyRevocations returns once the gateway refuses the revoked sessions. It resets the open ones within 250 ms.
+	ApplyRevocations(context.Context, *v1.ApplyRevocationsRequest) (*v1.ApplyRevocationsResponse, error)
 	// CountHostRoutes counts the VMs whose newest location at the gateway depends on a host.
 	CountHostRoutes(context.Context, *v1.CountHostRoutesRequest) (*v1.CountHostRoutesResponse, error)
 	// ProbeHost measures one round trip on the data path.
@@ -685,6 +708,12 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		GatewayServiceDeleteSessionProcedure,
 		svc.DeleteSession,
 		connect.WithSchema(gatewayServiceMethods.ByName("DeleteSession")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayServiceApplyRevocationsHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceApplyRevocationsProcedure,
+		svc.ApplyRevocations,
+		connect.WithSchema(gatewayServiceMethods.ByName("ApplyRevocations")),
 		connect.WithHandlerOptions(opts...),
 	)
 	gatewayServiceCountHostRoutesHandler := connect.NewUnaryHandlerSimple(
@@ -729,6 +758,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceListSessionsHandler.ServeHTTP(w, r)
 		case GatewayServiceDeleteSessionProcedure:
 			gatewayServiceDeleteSessionHandler.ServeHTTP(w, r)
+		case GatewayServiceApplyRevocationsProcedure:
+			gatewayServiceApplyRevocationsHandler.ServeHTTP(w, r)
 		case GatewayServiceCountHostRoutesProcedure:
 			gatewayServiceCountHostRoutesHandler.ServeHTTP(w, r)
 		case GatewayServiceProbeHostProcedure:
@@ -756,6 +787,10 @@ func (UnimplementedGatewayServiceHandler) ListSessions(context.Context, *v1.List
 
 func (UnimplementedGatewayServiceHandler) DeleteSession(context.Context, *v1.DeleteSessionRequest) (*v1.DeleteSessionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.GatewayService.DeleteSession is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) ApplyRevocations(context.Context, *v1.ApplyRevocationsRequest) (*v1.ApplyRevocationsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.GatewayService.ApplyRevocations is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) CountHostRoutes(context.Context, *v1.CountHostRoutesRequest) (*v1.CountHostRoutesResponse, error) {
