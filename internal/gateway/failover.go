@@ -121,7 +121,7 @@ func (inc *incarnation) AdmitFailover(request *loop.Request) error {
 		return err
 	}
 	err := inc.gate.admitRequest(request, originFailover)
-	if errors.Is(err, errTokenRevoked) || errors.Is(err, tenancy.ErrSuspended) {
+	if errors.Is(err, errTokenRevoked) || errors.Is(err, errSessionDeleted) || errors.Is(err, tenancy.ErrSuspended) {
 		return finalError{err}
 	}
 	return err

@@ -258,6 +258,7 @@ func (s *relay) exportIdentity() *ovgatev1.SessionSnapshot {
 	}
 	snapshot := &ovgatev1.SessionSnapshot{
 		Tenant: request.Tenant, User: request.User, Service: request.Service, Token: request.Token, AllowsFailover: request.AllowsFailover,
+		Principal:      request.Principal,
 		MigrationCount: s.migrationCount,
 		Target:         &ovgatev1.Target{Name: target.Name, Vni: uint32(target.VNI), Address: target.Address.String(), Location: wire.EncodeLocation(target.Location)},
 	}

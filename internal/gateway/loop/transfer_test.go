@@ -148,7 +148,7 @@ func hasReset(segments []header.TCP) bool {
 
 func TestSnapshotCoversEveryField(t *testing.T) {
 	const exported = `ingressPort ingressAddress migrationCount startedAt machine guest
-		request.ID request.Tenant request.User request.Service request.Port request.Client request.Token request.Targets request.AttachKey request.AllowsFailover`
+		request.ID request.Tenant request.User request.Service request.Port request.Client request.Token request.Targets request.AttachKey request.AllowsFailover request.Principal`
 	const rebuilt = `loop client tenant subscriber holding transit isDeferred isBulkQueued previousByteCount queuedEvents witnessVersion nextVisit summary request.Plain
 		request.Account request.IsInherited meter pacing`
 	const unused = `request.EarlyData`
