@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -39,6 +40,9 @@ func (scope *scopedDialer) openSession(ctx context.Context, target client.Target
 	// While the file is being replaced or is invalid, the last valid token stays in use.
 	if config, err := scope.app.loadConfig(); err == nil {
 		scope.applyConfig(ctx, config)
+	} else if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == client.CodeUnauthenticated && config.Token == "" {
+		// The file is valid and has no token, as after a logout.
+		return nil, err
 	}
 	dialer := scope.selectTenant(&target)
 	conn, err := dialer.Dial(ctx, target)

@@ -123,6 +123,22 @@ func TestForwardStaysInItsTenantAfterALogin(t *testing.T) {
 	expectText(t, readLine(t, dialLocal(t, address)), "web demo")
 }
 
+func TestForwardOpensNoSessionAfterALogout(t *testing.T) {
+	cluster := startCluster(t)
+	path, token := filepath.Join(t.TempDir(), "config.yaml"), cluster.RunOvgate("token", "create", "--tenant", "demo")
+	logIn := func() {
+		_, err := runWithInput(cluster, token, "login", "--config", path, "--token-stdin", "--broker", cluster.GetNodeFlag("control-0", "listen"))
+		check(t, err)
+	}
+	logIn()
+	address := strings.Fields(harness.StartProcess(t, cluster.NewOvgateCommand("forward", "web", "0:79", "--config", path)))[2]
+	expectText(t, readLine(t, dialLocal(t, address)), "web demo")
+	cluster.RunOvgate("logout", "--config", path)
+	expectForwardReset(t, address)
+	logIn()
+	expectText(t, readLine(t, dialLocal(t, address)), "web demo")
+}
+
 func expectForwardReset(t *testing.T, address string) {
 	t.Helper()
 	var greeting string
