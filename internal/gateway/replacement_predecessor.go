@@ -127,6 +127,8 @@ func (next *successor) runReplacement(ctx context.Context, listeners *sockets, r
 		refuseSuccessor(next.channel, err)
 		return err
 	}
+	inc.mesh.SetSibling(next.id)
+	defer inc.mesh.SetSibling(0)
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer next.close()
@@ -197,6 +199,7 @@ func (next *successor) sendOffer(listeners *sockets) error {
 	offer := &ovgatev1.ReplacementOffer{
 		Incarnation: uint64(inc.id), Listen: inc.config.Listen, MetricsListen: inc.config.MetricsListen,
 		PublicAddress: inc.config.Public.Address, PublicInterface: inc.config.Public.Interface,
+		HasValidCertificate: inc.hasValidCertificate(),
 	}
 	for _, host := range inc.mesh.ListPeers(ovgatev1.Role_ROLE_HOST) {
 		if inc.mesh.IsAnswering(host) {

@@ -128,3 +128,23 @@ func TestTenantStoredWithoutAnIDDiffersFromItsSuccessor(t *testing.T) {
 		requireCode(t, "creation", transaction.CreateTenant("red"), success)
 	}
 }
+
+func TestSuspensionAndDeletionRevokeTheTenantsEarlierSessions(t *testing.T) {
+	transaction := newTenantTransaction(t, "10.0.0.0/24")
+	requireCode(t, "delete overlay", transaction.DeleteOverlay("red", "net"), success)
+	for _, revokeSessions := range []func() (*ovgatev1.SessionRevocation, error){
+		func() (*ovgatev1.SessionRevocation, error) {
+			return transaction.UpdateTenant(&ovgatev1.UpdateTenantRequest{Name: "red", Suspended: new(true)})
+		},
+		func() (*ovgatev1.SessionRevocation, error) { return transaction.DeleteTenant("red", 3) },
+	} {
+		earlier := transaction.readRevocationClock()
+		revocation, err := revokeSessions()
+		requireCode(t, "the change", err, success)
+		stored := transaction.GetEntry(formatSessionRevocationKey(revocation)).Record.GetSessionRevocation()
+		if later := transaction.readRevocationClock(); stored.GetTenant() != "red" || stored.RevokedUnixUs <= earlier || stored.RevokedUnixUs > later {
+			t.Errorf("the stored revocation is %v, expected one of tenant red with a time in (%d, %d]", stored, earlier, later)
+		}
+	}
+	expectRevocations(t, transaction.State)
+}

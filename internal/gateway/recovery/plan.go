@@ -29,6 +29,8 @@ const (
 	// keepaliveDelay is the shortest that a connection uses.
 	keepaliveDelay = 20 * time.Second
 	maxOffset      = 1 << 62
+	// maxDownloadSize is the client's largest credit, and the gateway's largest window beyond it.
+	maxDownloadSize = frame.MaxWindow + tcp.MaxWindow
 )
 
 var _ [frame.FailoverTailSize - tcp.AcknowledgedTailSize]struct{}
@@ -108,6 +110,9 @@ func (plan *Plan) AddAnswer(query model.FailoverQuery, record model.FailoverResu
 	plan.hasGuestFin = isComplete && record.HasFin
 	return isComplete
 }
+
+// HasBothFins reports whether the client and the guest have ended their streams.
+func (plan *Plan) HasBothFins() bool { return plan.hasGuestFin && plan.request.HasSentFin }
 
 // PlanResend returns the part of the client's stream that BuildSnapshot needs. It fails if the client's offsets contradict the agent's record.
 func (plan *Plan) PlanResend() (start, end frame.Offset, err error) {
