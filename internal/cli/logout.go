@@ -58,7 +58,8 @@ func (app *application) deleteLogin(ctx context.Context, config client.Config, k
 		return err
 	}
 	defer dialer.Close()
-	_, err = callBroker(ctx, app, dialer.Logins().Logout, &ovgatev1.LogoutRequest{Secret: config.Token, KeepSessions: keepsSessions})
+	response, err := callBroker(ctx, app, dialer.Logins().Logout, &ovgatev1.LogoutRequest{Secret: config.Token, KeepSessions: keepsSessions})
+	app.warnAboutRevocation(response.GetLaggingGateways())
 	if connect.CodeOf(err) == connect.CodeUnauthenticated {
 		return nil
 	}
