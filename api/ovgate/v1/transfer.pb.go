@@ -2403,12 +2403,8 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\x15TransferCapacityQuery\"\x8e\x01\n" +
 	"\x10TransferCapacity\x12,\n" +
 	"\x12free_session_count\x18\x01 \x01(\rR\x10freeSessionCount\x12!\n" +
-<<<<<<< HEAD
-	"\fsilent_hosts\x18\x02 \x03(\tR\vsilentHosts\"\xdd\x04\n" +
-=======
 	"\fsilent_hosts\x18\x02 \x03(\tR\vsilentHosts\x12)\n" +
-	"\x10session_capacity\x18\x03 \x01(\rR\x0fsessionCapacity\"\xa8\x04\n" +
->>>>>>> main
+	"\x10session_capacity\x18\x03 \x01(\rR\x0fsessionCapacity\"\xdd\x04\n" +
 	"\x0fSessionSnapshot\x12 \n" +
 	"\ffrozen_at_ns\x18\x01 \x01(\x03R\n" +
 	"frozenAtNs\x12\x16\n" +
