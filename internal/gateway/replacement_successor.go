@@ -274,7 +274,7 @@ func (inc *incarnation) waitForExpectedSession(conn *clientleg.Conn, id uint64) 
 
 // receiveStores passes the published sessions to the loops, until the finish step or an error.
 func (inc *incarnation) receiveStores() error {
-	for {
+	for adopter := public.NewAdopter(inc.public); ; {
 		message := &ovgatev1.ReplacementMessage{}
 		descriptors, err := inc.predecessor.channel.Receive(message)
 		switch {
@@ -283,7 +283,7 @@ func (inc *incarnation) receiveStores() error {
 			inc.ReportTransfer(loop.TransferRefused, inc.predecessor.getIncarnation(), nil, err)
 		case err != nil:
 			return err
-		case !inc.adoptPublishedSession(message.GetStore(), descriptors):
+		case !inc.adoptPublishedSession(adopter, message.GetStore(), descriptors):
 			handover.CloseAll(descriptors)
 		}
 		if message.GetStep() == ovgatev1.ReplacementStep_REPLACEMENT_STEP_FINISH {
@@ -293,14 +293,15 @@ func (inc *incarnation) receiveStores() error {
 }
 
 // adoptPublishedSession takes over descriptors if it reports true.
-func (inc *incarnation) adoptPublishedSession(message *ovgatev1.TransferMessage, descriptors []int) bool {
+func (inc *incarnation) adoptPublishedSession(adopter *public.Adopter, message *ovgatev1.TransferMessage, descriptors []int) bool {
 	store := message.GetStore()
 	key, keyErr := transfer.DecodeKey(message.GetKey())
 	client, clientErr := netip.ParseAddrPort(store.GetSession().GetClientEndpoint())
 	if keyErr != nil || clientErr != nil || len(descriptors) > 1 || inc.public == nil {
 		return false
 	}
-	inc.public.AdoptClient(append(descriptors, -1)[0], client, key.VM, func(protected *loop.PlainClient) {
+	name := public.ServiceName{Tenant: store.Session.Tenant, Service: store.Session.Service}
+	adopter.AdoptClient(append(descriptors, -1)[0], client, name, key.VM, func(protected *loop.PlainClient) {
 		inc.getLoopOf(key.ConnectionKey).HandleLocalStore(inc.predecessor.getIncarnation(), key, store, protected)
 	})
 	return true

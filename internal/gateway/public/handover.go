@@ -142,14 +142,45 @@ type adoptedConnection struct {
 	server *Server
 	client loop.PlainClient
 	tuple  tuple
-	// backend is nil unless the session's VM is still one of the service on its port.
+	// backend is nil unless the session's VM is still one of its service.
 	backend     *backend
 	onProtected func(*loop.PlainClient)
 }
 
+// ServiceName identifies a service in a session's snapshot.
+type ServiceName struct{ Tenant, Service string }
+
+// Adopter takes the clients of another process. It is not safe for concurrent use.
+type Adopter struct {
+	server *Server
+	// namedServices is nil until the first client of the shared port, whose socket does not show its service.
+	namedServices map[ServiceName]*publishedService
+}
+
+// NewAdopter returns an Adopter for one series of transfers.
+func NewAdopter(server *Server) *Adopter { return &Adopter{server: server} }
+
+func (adopter *Adopter) findService(port uint16, name ServiceName) *publishedService {
+	server := adopter.server
+	if !server.isRoutedByName(port) {
+		return server.findService(port)
+	}
+	if adopter.namedServices == nil {
+		adopter.namedServices = map[ServiceName]*publishedService{}
+		server.servicesMutex.Lock()
+		defer server.servicesMutex.Unlock()
+		for _, service := range server.namedServices {
+			record := service.pool.Load().record
+			adopter.namedServices[ServiceName{record.Tenant, record.Service}] = service
+		}
+	}
+	return adopter.namedServices[name]
+}
+
 // AdoptClient takes over descriptor, which is -1 if the socket has closed. It calls onProtected once a backup has the
 // connection, so that a crash resets the client whichever process has the session. Without a backup, it only closes descriptor.
-func (server *Server) AdoptClient(descriptor int, client netip.AddrPort, vm model.VMID, onProtected func(*loop.PlainClient)) {
+func (adopter *Adopter) AdoptClient(descriptor int, client netip.AddrPort, name ServiceName, vm model.VMID, onProtected func(*loop.PlainClient)) {
+	server := adopter.server
 	c := &adoptedConnection{server: server, onProtected: onProtected}
 	c.client = loop.PlainClient{Descriptor: descriptor, Observer: c}
 	bound, _ := unix.Getsockname(descriptor)
@@ -159,7 +190,7 @@ func (server *Server) AdoptClient(descriptor int, client netip.AddrPort, vm mode
 		return
 	}
 	c.tuple = newTuple(client.Addr().As4(), client.Port(), uint16(local.Port))
-	if service := server.findService(uint16(local.Port)); service != nil {
+	if service := adopter.findService(uint16(local.Port), name); service != nil {
 		backends := service.pool.Load().backends
 		if index := slices.IndexFunc(backends, func(member *backend) bool { return member.target.Location.VM == vm }); index >= 0 {
 			c.backend = backends[index]

@@ -13,6 +13,19 @@ import (
 	"github.com/ovgate/ovgate/internal/net/admission"
 )
 
+func TestAdopterFindsTheServiceOfAClientOfTheSharedPort(t *testing.T) {
+	server := &Server{namedServices: map[string]*publishedService{}}
+	for _, tenant := range []string{"a", "b"} {
+		applyRecord(server.namedServices, "web."+tenant, &ovgatev1.PublicationRecord{Tenant: tenant, Service: "web", Publication: &ovgatev1.Publication{}})
+	}
+	adopter := NewAdopter(server)
+	for _, tenant := range []string{"a", "b", "deleted"} {
+		if found, expected := adopter.findService(model.ServerNamePort, ServiceName{tenant, "web"}), server.namedServices["web."+tenant]; found != expected {
+			t.Errorf("the service of tenant %s is %p, expected %p", tenant, found, expected)
+		}
+	}
+}
+
 // The other process has released the connection's SYN, so no log has it.
 func TestSuspendedServerIsNotEmptyWithAnUnlistedHandshake(t *testing.T) {
 	server := &Server{config: Config{GetTime: func() time.Duration { return time.Hour }}, address: netip.MustParseAddr("192.0.2.1")}
