@@ -174,6 +174,9 @@ func (all *transfers) HandleEvent(key transfer.Key, event transfer.Event) {
 		h.committed = nil
 		s.acknowledgeCommit()
 	case transfer.EventAdopted:
+		if leg := h.session.guest; leg != nil {
+			all.table.ContinueWait(key, all.loop.now-leg.conn.GetPauseTime())
+		}
 		h.session.continueStoredSession()
 	case transfer.EventDiscarded:
 		h.session.discardStoredSession()

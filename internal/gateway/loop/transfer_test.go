@@ -380,6 +380,21 @@ func TestGuestIsResetAfterAClaimTimeout(t *testing.T) {
 	}
 }
 
+func TestHostTimeoutIncludesThePauseAtThePreviousHolder(t *testing.T) {
+	loop := storeSession(t)
+	loop.receiveStep(transfer.KindCancel)
+	loop.advanceTime(time.Minute)
+	loop.store.Session.Guest.PausedAtNs = loop.store.Session.FrozenAtNs - int64(50*time.Second)
+	loop.transfers.storeSession(otherGateway, loop.key, loop.store)
+	loop.receiveStep(transfer.KindCommit)
+	s := loop.transfers.holdings[loop.key].session
+	loop.advanceTime(9 * time.Second)
+	earlyState := s.machine.State()
+	if loop.advanceTime(2 * time.Second); earlyState >= session.Failed || s.machine.State() < session.Failed {
+		t.Errorf("the state is %d after 59 s and %d after 61 s, expected a failure between them", earlyState, s.machine.State())
+	}
+}
+
 // FuzzStoreSession runs whatever a successor accepts. Its end must leave nothing behind.
 func FuzzStoreSession(f *testing.F) {
 	loop := storeSession(f)

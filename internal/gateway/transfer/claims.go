@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"math"
+	"time"
 
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -37,8 +38,15 @@ func (table *Table) Reclaim(key Key) {
 	}
 }
 
+// ContinueWait may be called for EventAdopted, with the time for which the guest leg has stood still. That counts toward the first claim's timeout.
+func (table *Table) ContinueWait(key Key, duration time.Duration) {
+	if r := table.records[key]; r != nil {
+		r.previousWait = max(0, min(duration, table.ClaimTimeout-minClaimTimeout))
+	}
+}
+
 func (r *record) startClaim() {
-	r.claimDeadline, r.claimCount = r.table.Now()+r.table.ClaimTimeout, 0
+	r.claimDeadline, r.claimCount, r.previousWait = r.table.Now()+r.table.ClaimTimeout-r.previousWait, 0, 0
 	r.repeatClaim()
 }
 

@@ -40,7 +40,9 @@ const (
 	// The interval between two claims doubles from minClaimInterval, maxClaimBackoff times at most.
 	minClaimInterval = 40 * time.Millisecond
 	maxClaimBackoff  = 3
-	timerResolution  = 10 * time.Millisecond
+	// minClaimTimeout lets a session whose VM has just resumed get its grant, however long it has waited elsewhere.
+	minClaimTimeout = 2 * time.Second
+	timerResolution = 10 * time.Millisecond
 )
 
 // Connection identifies a guest's TCP connection in the whole fleet.
@@ -165,6 +167,8 @@ type record struct {
 	// claimDeadline is zero unless the record awaits a grant.
 	claimDeadline time.Duration
 	claimCount    uint8
+	// previousWait shortens the ClaimTimeout of the next claim.
+	previousWait time.Duration
 	// isFenced is set if an agent may have a fence for the session, which then needs a claim at each location.
 	isFenced bool
 	// allowsFailover is set by Protect. isFenceLost lasts from handleLostFence until the record follows a live holder.
