@@ -19,7 +19,9 @@ func (agent *Agent) handleSessionClaims(gateway *mesh.Peer, message *ovgatev1.Se
 	}
 	if notice := message.Notice; notice != nil {
 		claim := model.SessionClaim{Connection: wire.DecodeConnectionKey(notice.Connection), Session: model.SessionID(notice.SessionId), Term: model.Term(notice.Term)}
-		if agent.plane.ExpectClaim(model.IncarnationID(notice.Successor), id, claim) {
+		if successor := model.IncarnationID(notice.Successor); notice.IsCanceled {
+			agent.plane.ForgetClaim(successor, id, claim)
+		} else if agent.plane.ExpectClaim(successor, id, claim) {
 			agent.updateGatewayAddresses()
 		}
 		return true

@@ -314,27 +314,39 @@ func TestVerdictDuringAPauseSparesTheWaitingSuccessor(t *testing.T) {
 	})
 }
 
-// announceTransfer returns once the agent has the first gateway's notice, and its verdict.
-func (path *transferPath) announceTransfer() {
+// announceTransfer returns once the agent has the first gateway's notice.
+func (path *transferPath) announceTransfer(isCanceled bool) {
 	claim := wire.EncodeSessionClaim(path.claim)
-	notice := &ovgatev1.TransferNotice{Successor: uint64(path.second.incarnation), Connection: claim.Connection, SessionId: claim.SessionId, Term: claim.Term}
+	notice := &ovgatev1.TransferNotice{Successor: uint64(path.second.incarnation), Connection: claim.Connection, SessionId: claim.SessionId, Term: claim.Term, IsCanceled: isCanceled}
 	path.first.mesh.SendTo(path.agent.Host().Endpoint, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_SessionClaims{SessionClaims: &ovgatev1.SessionClaims{VmId: path.vm.ID[:], Notice: notice}}})
-	waitUntil(path.t, "the agent has the notice", func() bool { return len(path.agent.plane.ListClaimants(path.vm.ID, path.claim.Connection)) > 0 })
-	requireSuccess(path.t, path.agent.mesh.AddVerdict(path.first.verdict))
+	waitUntil(path.t, "the agent has the notice", func() bool {
+		return (len(path.agent.plane.ListClaimants(path.vm.ID, path.claim.Connection)) == 0) == isCanceled
+	})
 }
 
 func TestVerdictBeforeTheFirstClaimSparesAnAnnouncedSuccessor(t *testing.T) {
 	runForGuests(t, func(path *transferPath) {
-		path.announceTransfer()
+		path.announceTransfer(false)
+		requireSuccess(path.t, path.agent.mesh.AddVerdict(path.first.verdict))
 		path.waitForRounds(path.second)
 		path.transferSession(1)
 		path.exchangeBytes()
 	})
 }
 
-func TestCanceledTransferIsResetAfterTheSuccessorsDenial(t *testing.T) {
+func TestCanceledTransferDelaysNoReset(t *testing.T) {
 	runForGuests(t, func(path *transferPath) {
-		path.announceTransfer()
+		path.announceTransfer(false)
+		path.announceTransfer(true)
+		requireSuccess(path.t, path.agent.mesh.AddVerdict(path.first.verdict))
+		path.expectReset()
+	})
+}
+
+func TestUncommittedTransferIsResetAfterTheSuccessorsDenial(t *testing.T) {
+	runForGuests(t, func(path *transferPath) {
+		path.announceTransfer(false)
+		requireSuccess(path.t, path.agent.mesh.AddVerdict(path.first.verdict))
 		path.denyQuery(path.second)
 		path.expectReset()
 	})

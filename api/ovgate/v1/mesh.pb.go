@@ -2387,9 +2387,11 @@ type TransferNotice struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Successor uint64                 `protobuf:"fixed64,1,opt,name=successor,proto3" json:"successor,omitempty"`
 	// These three are as in SessionClaim. The term is the successor's.
-	Connection    uint64 `protobuf:"fixed64,2,opt,name=connection,proto3" json:"connection,omitempty"`
-	SessionId     uint64 `protobuf:"fixed64,3,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	Term          uint32 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Connection uint64 `protobuf:"fixed64,2,opt,name=connection,proto3" json:"connection,omitempty"`
+	SessionId  uint64 `protobuf:"fixed64,3,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Term       uint32 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	// The session has stayed with the sender, so the agent forgets that claim.
+	IsCanceled    bool `protobuf:"varint,5,opt,name=is_canceled,json=isCanceled,proto3" json:"is_canceled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2450,6 +2452,13 @@ func (x *TransferNotice) GetTerm() uint32 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *TransferNotice) GetIsCanceled() bool {
+	if x != nil {
+		return x.IsCanceled
+	}
+	return false
 }
 
 // ClaimResult repeats a claim, with the agent's record after its decision.
@@ -3218,7 +3227,7 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
 	"\x06claims\x18\x03 \x03(\v2\x17.ovgate.v1.SessionClaimR\x06claims\x121\n" +
-	"\x06notice\x18\x04 \x01(\v2\x19.ovgate.v1.TransferNoticeR\x06notice\"\x81\x01\n" +
+	"\x06notice\x18\x04 \x01(\v2\x19.ovgate.v1.TransferNoticeR\x06notice\"\xa2\x01\n" +
 	"\x0eTransferNotice\x12\x1c\n" +
 	"\tsuccessor\x18\x01 \x01(\x06R\tsuccessor\x12\x1e\n" +
 	"\n" +
@@ -3226,7 +3235,9 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"connection\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x03 \x01(\x06R\tsessionId\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\rR\x04term\"\xba\x01\n" +
+	"\x04term\x18\x04 \x01(\rR\x04term\x12\x1f\n" +
+	"\vis_canceled\x18\x05 \x01(\bR\n" +
+	"isCanceled\"\xba\x01\n" +
 	"\vClaimResult\x12-\n" +
 	"\x05claim\x18\x01 \x01(\v2\x17.ovgate.v1.SessionClaimR\x05claim\x121\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x17.ovgate.v1.ClaimOutcomeR\aoutcome\x12\x16\n" +

@@ -38,10 +38,15 @@ func (r *route) visitClaimedHosts(visit func(host string)) {
 	}
 }
 
-// announceTransfer precedes the store. Otherwise the guest would be reset if this gateway's verdict reached the agent before the successor's claim.
-func (all *transfers) announceTransfer(r *route, key transfer.Key, successor model.IncarnationID, term model.Term) {
-	notice := &ovgatev1.TransferNotice{Successor: uint64(successor), Connection: wire.EncodeConnectionKey(key.ConnectionKey), SessionId: uint64(key.Session), Term: uint32(term)}
-	r.visitClaimedHosts(func(host string) {
+// announceTransfer precedes the store, and follows a thaw. Without it, the guest would be reset if this gateway's verdict reached the
+// agent before the successor's claim.
+func (s *relay) announceTransfer(isCanceled bool) {
+	key, all := s.holding.key, s.loop.transfers
+	_, term := all.table.GetHolder(key)
+	notice := &ovgatev1.TransferNotice{
+		Successor: uint64(s.transit.peer), Connection: wire.EncodeConnectionKey(key.ConnectionKey), SessionId: uint64(key.Session), Term: uint32(term) + 1, IsCanceled: isCanceled,
+	}
+	s.guest.route.visitClaimedHosts(func(host string) {
 		all.SendToHost(host, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_SessionClaims{SessionClaims: &ovgatev1.SessionClaims{VmId: key.VM[:], Notice: notice}}})
 	})
 }

@@ -229,7 +229,7 @@ func (s *relay) freezeLegs() {
 	t.client, s.client = s.client, s.loop.clientGroup.NewClosed(s)
 	if s.guest != nil {
 		s.guest.suspendOutput()
-		all.announceTransfer(s.guest.route, h.key, t.peer, term)
+		s.announceTransfer(false)
 	}
 	all.frozenSize += t.snapshotSize
 	if message := (&ovgatev1.TransferMessage{Key: h.key.Encode(), Body: &ovgatev1.TransferMessage_Store{Store: store}}); t.local == nil {
@@ -314,6 +314,9 @@ func (s *relay) thawLegs() {
 	loop, t, h := s.loop, s.transit, s.holding
 	s.endFreeze()
 	h.delayRetry(loop.now)
+	if s.guest != nil {
+		s.announceTransfer(true)
+	}
 	s.transit = nil
 	s.queueBulkWork()
 	s.ScheduleTimer(loop.now)

@@ -292,6 +292,11 @@ func TestAgentLearnsOfATransferBeforeItsCommit(t *testing.T) {
 	if notices := loop.fleet.notices; len(notices) != 1 || !proto.Equal(notices[0], expected) {
 		t.Errorf("the notices are %v, expected %v", notices, expected)
 	}
+	loop.receiveStep(transfer.KindRefused)
+	expected.IsCanceled = true
+	if notices := loop.fleet.notices; len(notices) != 2 || !proto.Equal(notices[1], expected) {
+		t.Errorf("the notices are %v after a refusal, expected %v as the second", notices, expected)
+	}
 }
 
 func TestTombstoneKeepsTheLastNamedHolder(t *testing.T) {

@@ -65,6 +65,13 @@ func (plane *Plane) ExpectClaim(successor model.IncarnationID, vm model.VMID, cl
 	return plane.claimants.addClaim(vm, successor, claim)
 }
 
+// ForgetClaim undoes ExpectClaim for a canceled transfer.
+func (plane *Plane) ForgetClaim(successor model.IncarnationID, vm model.VMID, claim model.SessionClaim) {
+	plane.claimants.mutex.Lock()
+	defer plane.claimants.mutex.Unlock()
+	plane.claimants.pending.RemoveClaim(vm, successor, claim)
+}
+
 // ListClaimants implements that method of conntrack.AdoptionEvidence.
 func (plane *Plane) ListClaimants(vm model.VMID, key conntrack.Key) []model.IncarnationID {
 	plane.claimants.mutex.Lock()

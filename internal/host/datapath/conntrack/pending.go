@@ -73,6 +73,13 @@ func (pending *PendingClaims) ApplyResult(vm model.VMID, result model.ClaimResul
 	}
 }
 
+// RemoveClaim removes that of gateway, unless it has a later term than claim.
+func (pending *PendingClaims) RemoveClaim(vm model.VMID, gateway model.IncarnationID, claim model.SessionClaim) {
+	pending.removeClaims(claimedConnection{vm, claim.Connection}, func(known pendingClaim) bool {
+		return known.gateway == gateway && known.session == claim.Session && known.term <= claim.Term
+	})
+}
+
 // RemoveExpired removes the claims that have not been repeated for pendingClaimLifetime.
 func (pending *PendingClaims) RemoveExpired(now time.Time) {
 	for connection := range pending.byConnection {
