@@ -292,6 +292,11 @@ func TestAgentLearnsOfATransferBeforeItsCommit(t *testing.T) {
 	if notices := loop.fleet.notices; len(notices) != 1 || !proto.Equal(notices[0], expected) {
 		t.Errorf("the notices are %v, expected %v", notices, expected)
 	}
+	loop.receiveStep(transfer.KindRefused)
+	expected.IsCanceled = true
+	if notices := loop.fleet.notices; len(notices) != 2 || !proto.Equal(notices[1], expected) {
+		t.Errorf("the notices are %v after a refusal, expected %v as the second", notices, expected)
+	}
 }
 
 func TestTombstoneKeepsTheLastNamedHolder(t *testing.T) {
@@ -377,6 +382,21 @@ func TestGuestIsResetAfterAClaimTimeout(t *testing.T) {
 				t.Errorf("the successor has sent %d tickles, expected 1 and then a RST", tickleCount)
 			}
 		})
+	}
+}
+
+func TestHostTimeoutIncludesThePauseAtThePreviousHolder(t *testing.T) {
+	loop := storeSession(t)
+	loop.receiveStep(transfer.KindCancel)
+	loop.advanceTime(time.Minute)
+	loop.store.Session.Guest.PausedAtNs = loop.store.Session.FrozenAtNs - int64(50*time.Second)
+	loop.transfers.storeSession(otherGateway, loop.key, loop.store)
+	loop.receiveStep(transfer.KindCommit)
+	s := loop.transfers.holdings[loop.key].session
+	loop.advanceTime(9 * time.Second)
+	earlyState := s.machine.State()
+	if loop.advanceTime(2 * time.Second); earlyState >= session.Failed || s.machine.State() < session.Failed {
+		t.Errorf("the state is %d after 59 s and %d after 61 s, expected a failure between them", earlyState, s.machine.State())
 	}
 }
 
