@@ -26,11 +26,19 @@ Only the last option was built. The others were rejected by reasoning.
 
 ## Cost
 
-Ansible and editors that use plain `ssh` pay for a session and a key exchange for each command, and see one warning of ssh. Each connection runs `ssh -G` once more, and so the user's `Match exec` commands.
+Ansible and editors that use plain `ssh` pay for a session and a key exchange for each command, and see one warning of ssh. Each connection runs `ssh -G` once more, and so the user's `Match exec` commands. The table has the median time of `ssh` to a closed port, which is the setup without the key exchange. Each figure is of 20 commands, with the two versions in alternation on three cores of a busy machine.
+
+| Query | 0.2.0, three runs | This version, three runs |
+| --- | --- | --- |
+| Before the dial (first attempt) | 29.8, 33.2, 31.9 ms | 41.7, 41.4, 45.0 ms |
+| During the dial (chosen) | 29.0, 29.9, 35.8 ms | 31.5, 33.5, 39.2 ms |
+
+Twelve parallel loops, half with each of two tenants' tokens, ran 72 commands with Ansible's options and one `ControlPath`. With 0.2.0, 30 reached the wrong tenant in each of two runs. With the rule, none did.
 
 ## Limits
 
 - A master that an earlier version has started keeps its socket until it ends.
 - A `ProxyCommand` without `--ssh-host` is not checked. `connect` may also run in a `Match exec` or `LocalCommand`, where `ssh -G` would recurse or the check would be wrong.
+- The proxy recognizes the client by the name `ssh` of its executable.
 - With `ssh -J VM.ovgate other`, the connection to `other` is the user's own, and ssh shares it as configured.
 - The code that reads the parent's arguments on macOS compiles, and has not run.

@@ -106,9 +106,6 @@ func (app *application) runConnect(ctx context.Context, target client.Target, ha
 	if err != nil {
 		return err
 	}
-	if err := proxy.checkControlPath(app.getSSHScope(config, target.Name)); err != nil {
-		return err
-	}
 	conn, err := local.Dial(ctx, dialer, target)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -126,7 +123,7 @@ func (app *application) runConnect(ctx context.Context, target client.Target, ha
 			}
 		}
 	}
-	if err := proxy.beginSession(signals); err != nil {
+	if err := proxy.beginSession(app.getSSHScope(config, target.Name), signals); err != nil {
 		conn.Abort()
 		return err
 	}

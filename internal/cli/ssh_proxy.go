@@ -3,22 +3,26 @@ package cli
 import (
 	"io"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ovgate/ovgate/internal/cli/sshconfig"
 )
 
+// disconnectTimeout limits the wait for a client to read its disconnect message and exit.
+const disconnectTimeout = 5 * time.Second
+
 // sshProxy has the duties of connect as the ProxyCommand of an OpenSSH client. A nil value has none.
 type sshProxy struct {
 	client  sshconfig.Client
 	streams Streams
+	// getSettings waits for a query that runs during the dial.
+	getSettings func() (sshconfig.ClientSettings, error)
 	// isStderrDiscarded is the case with ControlPersist.
 	isStderrDiscarded bool
 	isSessionOpen     atomic.Bool
-	// unscopedPath is the ControlPath at which the client must not start a master connection, or empty.
-	unscopedPath string
-	reservation  sshconfig.Reservation
+	reservation       sshconfig.Reservation
 }
 
 // newSSHProxy returns nil unless an OpenSSH client has started this process.
@@ -27,7 +31,8 @@ func (app *application) newSSHProxy() *sshProxy {
 	if !isFound {
 		return nil
 	}
-	proxy := &sshProxy{client: client, streams: app.Streams, isStderrDiscarded: isNullDevice(app.Err)}
+	proxy := &sshProxy{client: client, streams: app.Streams, getSettings: sync.OnceValues(client.QuerySettings), isStderrDiscarded: isNullDevice(app.Err)}
+	go proxy.getSettings() //nolint:errcheck // beginSession gets the result.
 	if proxy.isStderrDiscarded {
 		app.Err = proxy
 	}
@@ -73,42 +78,31 @@ func (proxy *sshProxy) reportFailure(err error) error {
 	return err
 }
 
-// disconnectTimeout limits the wait for a client to read its disconnect message and exit.
-const disconnectTimeout = 5 * time.Second
-
-// checkControlPath finds out whether the client would share its connection with commands of another scope.
-// It fails if the client demands that, and otherwise leaves it to beginSession to prevent it.
-func (proxy *sshProxy) checkControlPath(scope sshconfig.Scope) error {
+// beginSession keeps the client from sharing its connection with commands outside scope. It precedes the first byte
+// to the client, which starts a master connection and goes to the background only after its authentication.
+// The end of the client is then sent to signals as SIGHUP.
+func (proxy *sshProxy) beginSession(scope sshconfig.Scope, signals chan<- os.Signal) error {
 	if proxy == nil {
 		return nil
 	}
-	master, err := proxy.client.QueryMaster()
+	settings, err := proxy.getSettings()
 	switch {
 	case err != nil:
-		return newFailure(codeLocal, "use 'ovgate ssh'", "%v", err)
-	case master.Path == "" || scope.HasSocket(master.Path):
-		return nil
-	case !master.IsOptional:
+		return newFailure(codeLocal, "check the ssh configuration", "%v", err)
+	case settings.MasterPath == "" || scope.HasSocket(settings.MasterPath):
+	case !settings.IsMasterOptional:
 		return newFailure(codeInvalidConfig, "use 'ovgate ssh', or ControlMaster auto",
-			"ssh would start a master connection at ControlPath %s, which commands for another tenant could use", master.Path)
-	}
-	proxy.unscopedPath = master.Path
-	return nil
-}
-
-// beginSession precedes the first byte to the client, which starts its master connection and goes to the
-// background only after its authentication. The end of the client is then sent to signals as SIGHUP.
-func (proxy *sshProxy) beginSession(signals chan<- os.Signal) (err error) {
-	if proxy == nil {
-		return nil
-	}
-	if proxy.unscopedPath != "" {
-		if proxy.reservation, err = sshconfig.ReserveControlPath(proxy.unscopedPath); err != nil {
+			"ssh would start a master connection at ControlPath %s, which commands for another tenant could use", settings.MasterPath)
+	default:
+		if proxy.reservation, err = sshconfig.ReserveControlPath(settings.MasterPath); err != nil {
 			return newFailure(codeLocal, "use 'ovgate ssh', or add -S none", "%v", err)
 		}
 	}
 	// The connection may serve other terminals, or outlive the command that started it.
 	detachFromTerminal(signals)
+	if settings.RunsInBackground && hasProducer(os.Stderr) {
+		discardStderr() // The caller of ssh waits for the end of that pipe, which ssh itself closes.
+	}
 	proxy.isSessionOpen.Store(true)
 	return nil
 }

@@ -36,3 +36,10 @@ func detachFromTerminal(signals chan<- os.Signal) {
 		}
 	}()
 }
+
+// discardStderr replaces stderr with the null device. A failure leaves it as it is.
+func discardStderr() {
+	if null, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0); err == nil {
+		_ = errors.Join(unix.Dup2(int(null.Fd()), unix.Stderr), null.Close())
+	}
+}

@@ -26,3 +26,6 @@ func (app *application) runSSH(arguments []string) error {
 
 // detachFromTerminal does nothing, because the OpenSSH of Windows never continues in the background.
 func detachFromTerminal(chan<- os.Signal) {}
+
+// discardStderr does nothing, for the same reason.
+func discardStderr() {}

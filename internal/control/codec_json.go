@@ -24,7 +24,7 @@ func (boundedJSONCodec) Unmarshal(data []byte, target any) error {
 		return fmt.Errorf("%s has more than %d list elements", proto.MessageName(message), maxAdminElementCount)
 	}
 	if err := (protojson.UnmarshalOptions{DiscardUnknown: isReadRequest(message)}).Unmarshal(data, message); err != nil {
-		return fmt.Errorf("%.300s", err) // It quotes the request.
+		return fmt.Errorf("%.300s", err.Error()) // It quotes the request.
 	}
 	return nil
 }

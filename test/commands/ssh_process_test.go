@@ -163,6 +163,15 @@ func TestSSHCommandLeavesNoProcessBetweenItsCallerAndSSH(t *testing.T) {
 	check(t, errors.Join(err, command.Wait()))
 }
 
+func TestSSHInTheBackgroundClosesItsOutput(t *testing.T) {
+	user := newSSHUser(t, false)
+	job := user.startJob("-f", "-N", "Box")
+	expectStream(t, job.output, nil)
+	user.waitForSessionCount(1)
+	// The client has left the job's process group, and ends with its session.
+	user.cluster.RunOvgate("session", "delete", user.cluster.ListSessions()[0].ID)
+}
+
 // A broker that does not know IgnoresCase selects the VM that has exactly the requested name.
 func TestSSHProxyRequestsTheNameAsItIsSpelled(t *testing.T) {
 	testenv.RequireProgram(t, "ssh")

@@ -52,25 +52,27 @@ func (client Client) RestoreCase(home, path, host string) string {
 	return host
 }
 
-// Master describes the master connection that a client starts after its authentication.
-type Master struct {
-	// Path is that of its control socket. It is empty if the client starts no master.
-	Path string
-	// IsOptional means "ControlMaster auto" or "autoask", with which no command depends on the socket.
-	IsOptional bool
+// ClientSettings say what a client does after its authentication.
+type ClientSettings struct {
+	// MasterPath is the control socket of the master connection that it starts, or empty.
+	MasterPath string
+	// IsMasterOptional means "ControlMaster auto" or "autoask", with which no command depends on the socket.
+	IsMasterOptional bool
+	// RunsInBackground means the flag -f.
+	RunsInBackground bool
 }
 
-// QueryMaster evaluates the client's command line and configuration.
-func (client Client) QueryMaster() (Master, error) {
+// QuerySettings evaluates the client's command line and configuration.
+func (client Client) QuerySettings() (ClientSettings, error) {
 	settings, err := queryProgramSettings(client.executable, client.arguments)
 	if err != nil {
-		return Master{}, fmt.Errorf("read the ControlPath with %s -G: %w", client.executable, err)
+		return ClientSettings{}, fmt.Errorf("read the ControlPath with %s -G: %w", client.executable, err)
 	}
 	mode, path := settings["controlmaster"], settings["controlpath"]
 	if mode == "false" || path == "none" {
-		return Master{}, nil
+		path = ""
 	}
-	return Master{Path: path, IsOptional: mode == "auto" || mode == "autoask"}, nil
+	return ClientSettings{MasterPath: path, IsMasterOptional: mode == "auto" || mode == "autoask", RunsInBackground: settings["forkafterauthentication"] == "yes"}, nil
 }
 
 // FormatDisconnect returns the bytes with which a server refuses a client before the key exchange
