@@ -54,6 +54,9 @@ type Location struct {
 	Host       Host
 	// Source names the host that handed the VM to Host for this epoch, if any. Ownership.ApplyClaim sets it.
 	Source string
+	// WithdrawnEpoch is nonzero if the guest has stayed on Host after an offer that reserved this epoch. Whatever
+	// ran on another host from that epoch up to Epoch was a copy that is discarded.
+	WithdrawnEpoch Epoch
 }
 
 // GetOwner returns the name of the host that owns the VM. Until the resume, that is the source.
@@ -68,9 +71,9 @@ func (location Location) GetOwner() string {
 	return ""
 }
 
-// Matches reports whether location and other are equal apart from Source.
+// Matches reports whether location and other are equal apart from Source and WithdrawnEpoch, which a node may lack.
 func (location Location) Matches(other Location) bool {
-	other.Source = location.Source
+	other.Source, other.WithdrawnEpoch = location.Source, location.WithdrawnEpoch
 	return location == other
 }
 

@@ -410,16 +410,24 @@ func (s *scenario) testSuccessorLoss(t *testing.T) {
 }
 
 // testRollbackAndDeletion continues the source's copy after the destination's has run and exited.
-// The guest's TCP state goes back in time, so only a new session is expected to work.
+// The guest's TCP state goes back in time, which has to reset a session that has advanced.
 func (s *scenario) testRollbackAndDeletion(t *testing.T) {
+	advanced := s.startEchoSession(t, s.newSSHCommand("cat"))
 	source, destination := s.guest, s.guest.prepareMigration(t, faultNone)
 	source.startBlackout(t, destination)
 	source.switchOver(t, "completed")
 	s.requireOwner(t, destination.host)
+	advanced.waitForEcho(t, time.Now())
 	killProcess(t, destination.pid)
 	requireSuccess(t, source.host.newAgentCommand("withdraw", s.vmID))
 	source.execute(t, "cont", "")
 	s.requireOwner(t, source.host)
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if err := advanced.getError(); err == nil || !strings.Contains(err.Error(), "was rolled back") {
+			return fmt.Errorf("expected the session to be reset for the rollback: %w", err)
+		}
+		return nil
+	})
 	session := s.startEchoSession(t, s.newSSHCommand("cat"))
 
 	killProcess(t, source.pid)

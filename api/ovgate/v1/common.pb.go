@@ -288,6 +288,8 @@ type Location struct {
 	Unconfirmed bool `protobuf:"varint,8,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// From or to a host: signed Grants of the VM's chain, oldest first.
 	Grants []*Signed `protobuf:"bytes,9,rep,name=grants,proto3" json:"grants,omitempty"`
+	// If nonzero, the guest has stayed on host. Whatever ran on another host from this epoch up to epoch was a copy that is discarded.
+	WithdrawnEpoch uint64 `protobuf:"varint,10,opt,name=withdrawn_epoch,json=withdrawnEpoch,proto3" json:"withdrawn_epoch,omitempty"`
 	// From a host to the directory: what the attached VM uses, in case the directory does not know it.
 	Vni           uint32 `protobuf:"varint,20,opt,name=vni,proto3" json:"vni,omitempty"`
 	Address       string `protobuf:"bytes,21,opt,name=address,proto3" json:"address,omitempty"`
@@ -386,6 +388,13 @@ func (x *Location) GetGrants() []*Signed {
 		return x.Grants
 	}
 	return nil
+}
+
+func (x *Location) GetWithdrawnEpoch() uint64 {
+	if x != nil {
+		return x.WithdrawnEpoch
+	}
+	return 0
 }
 
 func (x *Location) GetVni() uint32 {
@@ -1103,7 +1112,7 @@ var File_ovgate_v1_common_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\n" +
-	"\x16ovgate/v1/common.proto\x12\tovgate.v1\"\xbe\x02\n" +
+	"\x16ovgate/v1/common.proto\x12\tovgate.v1\"\xe7\x02\n" +
 	"\bLocation\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
@@ -1115,7 +1124,9 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12 \n" +
 	"\vunconfirmed\x18\b \x01(\bR\vunconfirmed\x12)\n" +
-	"\x06grants\x18\t \x03(\v2\x11.ovgate.v1.SignedR\x06grants\x12\x10\n" +
+	"\x06grants\x18\t \x03(\v2\x11.ovgate.v1.SignedR\x06grants\x12'\n" +
+	"\x0fwithdrawn_epoch\x18\n" +
+	" \x01(\x04R\x0ewithdrawnEpoch\x12\x10\n" +
 	"\x03vni\x18\x14 \x01(\rR\x03vni\x12\x18\n" +
 	"\aaddress\x18\x15 \x01(\tR\aaddress\"\x9f\x02\n" +
 	"\x05Grant\x12\x13\n" +

@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// MigrationPhase is a phase of a migration that changes the meaning of the process's exit.
+type MigrationPhase int32
+
+const (
+	MigrationPhase_MIGRATION_PHASE_UNSPECIFIED MigrationPhase = 0
+	// The guest has stopped on this source, so a destination may run it.
+	MigrationPhase_MIGRATION_PHASE_SWITCHOVER MigrationPhase = 1
+	// The guest has run on this destination in post-copy, so the source cannot continue it.
+	MigrationPhase_MIGRATION_PHASE_POSTCOPY MigrationPhase = 2
+)
+
+// Enum value maps for MigrationPhase.
+var (
+	MigrationPhase_name = map[int32]string{
+		0: "MIGRATION_PHASE_UNSPECIFIED",
+		1: "MIGRATION_PHASE_SWITCHOVER",
+		2: "MIGRATION_PHASE_POSTCOPY",
+	}
+	MigrationPhase_value = map[string]int32{
+		"MIGRATION_PHASE_UNSPECIFIED": 0,
+		"MIGRATION_PHASE_SWITCHOVER":  1,
+		"MIGRATION_PHASE_POSTCOPY":    2,
+	}
+)
+
+func (x MigrationPhase) Enum() *MigrationPhase {
+	p := new(MigrationPhase)
+	*p = x
+	return p
+}
+
+func (x MigrationPhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MigrationPhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_ovgate_v1_qemu_proto_enumTypes[0].Descriptor()
+}
+
+func (MigrationPhase) Type() protoreflect.EnumType {
+	return &file_ovgate_v1_qemu_proto_enumTypes[0]
+}
+
+func (x MigrationPhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MigrationPhase.Descriptor instead.
+func (MigrationPhase) EnumDescriptor() ([]byte, []int) {
+	return file_ovgate_v1_qemu_proto_rawDescGZIP(), []int{0}
+}
+
 // QEMUProcess describes a QEMU process and the network interface of its guest.
 type QEMUProcess struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -464,6 +516,8 @@ type QEMURecord struct {
 	Domain *DomainRecord `protobuf:"bytes,9,opt,name=domain,proto3" json:"domain,omitempty"`
 	// The device that process.tap named at the last command. Only an agent that may not read the descriptors of the process uses it.
 	AttachedInterface *GuestInterface `protobuf:"bytes,10,opt,name=attached_interface,json=attachedInterface,proto3" json:"attached_interface,omitempty"`
+	// The reserved epoch of the first offer with a destination that was withdrawn or replaced, or 0.
+	WithdrawnEpoch uint64 `protobuf:"varint,11,opt,name=withdrawn_epoch,json=withdrawnEpoch,proto3" json:"withdrawn_epoch,omitempty"`
 	// The agent that attached the process refused persistent TAP devices. Any other process keeps those until it exits.
 	RequiresTransientDevices bool `protobuf:"varint,40,opt,name=requires_transient_devices,json=requiresTransientDevices,proto3" json:"requires_transient_devices,omitempty"`
 	unknownFields            protoimpl.UnknownFields
@@ -570,6 +624,13 @@ func (x *QEMURecord) GetAttachedInterface() *GuestInterface {
 	return nil
 }
 
+func (x *QEMURecord) GetWithdrawnEpoch() uint64 {
+	if x != nil {
+		return x.WithdrawnEpoch
+	}
+	return 0
+}
+
 func (x *QEMURecord) GetRequiresTransientDevices() bool {
 	if x != nil {
 		return x.RequiresTransientDevices
@@ -594,9 +655,10 @@ type DomainRecord struct {
 	// This host has stated an epoch above that of spare_grant.
 	SpareGrantRevoked bool `protobuf:"varint,8,opt,name=spare_grant_revoked,json=spareGrantRevoked,proto3" json:"spare_grant_revoked,omitempty"`
 	// The process has exited after a migration. The file stays until another host has claimed the VM.
-	Migrated      bool `protobuf:"varint,9,opt,name=migrated,proto3" json:"migrated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Migrated       bool           `protobuf:"varint,9,opt,name=migrated,proto3" json:"migrated,omitempty"`
+	MigrationPhase MigrationPhase `protobuf:"varint,10,opt,name=migration_phase,json=migrationPhase,proto3,enum=ovgate.v1.MigrationPhase" json:"migration_phase,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DomainRecord) Reset() {
@@ -690,6 +752,13 @@ func (x *DomainRecord) GetMigrated() bool {
 		return x.Migrated
 	}
 	return false
+}
+
+func (x *DomainRecord) GetMigrationPhase() MigrationPhase {
+	if x != nil {
+		return x.MigrationPhase
+	}
+	return MigrationPhase_MIGRATION_PHASE_UNSPECIFIED
 }
 
 // GuestInterface is a network interface of a guest.
@@ -886,7 +955,7 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x13PrepareQEMUResponse\"*\n" +
 	"\x13WithdrawQEMURequest\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\"\x16\n" +
-	"\x14WithdrawQEMUResponse\"\xfc\x03\n" +
+	"\x14WithdrawQEMUResponse\"\xa5\x04\n" +
 	"\n" +
 	"QEMURecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
@@ -899,8 +968,9 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x0ereserved_epoch\x18\b \x01(\x04R\rreservedEpoch\x12/\n" +
 	"\x06domain\x18\t \x01(\v2\x17.ovgate.v1.DomainRecordR\x06domain\x12H\n" +
 	"\x12attached_interface\x18\n" +
-	" \x01(\v2\x19.ovgate.v1.GuestInterfaceR\x11attachedInterface\x12<\n" +
-	"\x1arequires_transient_devices\x18( \x01(\bR\x18requiresTransientDevices\"\xe1\x02\n" +
+	" \x01(\v2\x19.ovgate.v1.GuestInterfaceR\x11attachedInterface\x12'\n" +
+	"\x0fwithdrawn_epoch\x18\v \x01(\x04R\x0ewithdrawnEpoch\x12<\n" +
+	"\x1arequires_transient_devices\x18( \x01(\bR\x18requiresTransientDevices\"\xa5\x03\n" +
 	"\fDomainRecord\x12\x12\n" +
 	"\x04uuid\x18\x01 \x01(\tR\x04uuid\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\fR\x05runId\x12\x1c\n" +
@@ -913,7 +983,9 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x0frestored_paused\x18\x06 \x01(\bR\x0erestoredPaused\x12$\n" +
 	"\x0espare_key_seed\x18\a \x01(\fR\fspareKeySeed\x12.\n" +
 	"\x13spare_grant_revoked\x18\b \x01(\bR\x11spareGrantRevoked\x12\x1a\n" +
-	"\bmigrated\x18\t \x01(\bR\bmigrated\"K\n" +
+	"\bmigrated\x18\t \x01(\bR\bmigrated\x12B\n" +
+	"\x0fmigration_phase\x18\n" +
+	" \x01(\x0e2\x19.ovgate.v1.MigrationPhaseR\x0emigrationPhase\"K\n" +
 	"\x0eGuestInterface\x12!\n" +
 	"\fdevice_index\x18\x01 \x01(\x05R\vdeviceIndex\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03macJ\x04\b\x03\x10\x04\"\xbe\x02\n" +
@@ -927,7 +999,11 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x03mac\x18\a \x01(\tR\x03mac\x122\n" +
 	"\vspare_grant\x18\b \x01(\v2\x11.ovgate.v1.SignedR\n" +
 	"spareGrant\x12$\n" +
-	"\x0espare_key_seed\x18\t \x01(\fR\fspareKeySeed2\xbf\x02\n" +
+	"\x0espare_key_seed\x18\t \x01(\fR\fspareKeySeed*o\n" +
+	"\x0eMigrationPhase\x12\x1f\n" +
+	"\x1bMIGRATION_PHASE_UNSPECIFIED\x10\x00\x12\x1e\n" +
+	"\x1aMIGRATION_PHASE_SWITCHOVER\x10\x01\x12\x1c\n" +
+	"\x18MIGRATION_PHASE_POSTCOPY\x10\x022\xbf\x02\n" +
 	"\vQEMUService\x12I\n" +
 	"\n" +
 	"AttachQEMU\x12\x1c.ovgate.v1.AttachQEMURequest\x1a\x1d.ovgate.v1.AttachQEMUResponse\x12F\n" +
@@ -947,54 +1023,57 @@ func file_ovgate_v1_qemu_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_qemu_proto_rawDescData
 }
 
+var file_ovgate_v1_qemu_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_ovgate_v1_qemu_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_ovgate_v1_qemu_proto_goTypes = []any{
-	(*QEMUProcess)(nil),          // 0: ovgate.v1.QEMUProcess
-	(*AttachQEMURequest)(nil),    // 1: ovgate.v1.AttachQEMURequest
-	(*AttachQEMUResponse)(nil),   // 2: ovgate.v1.AttachQEMUResponse
-	(*OfferQEMURequest)(nil),     // 3: ovgate.v1.OfferQEMURequest
-	(*OfferQEMUResponse)(nil),    // 4: ovgate.v1.OfferQEMUResponse
-	(*PrepareQEMURequest)(nil),   // 5: ovgate.v1.PrepareQEMURequest
-	(*PrepareQEMUResponse)(nil),  // 6: ovgate.v1.PrepareQEMUResponse
-	(*WithdrawQEMURequest)(nil),  // 7: ovgate.v1.WithdrawQEMURequest
-	(*WithdrawQEMUResponse)(nil), // 8: ovgate.v1.WithdrawQEMUResponse
-	(*QEMURecord)(nil),           // 9: ovgate.v1.QEMURecord
-	(*DomainRecord)(nil),         // 10: ovgate.v1.DomainRecord
-	(*GuestInterface)(nil),       // 11: ovgate.v1.GuestInterface
-	(*DomainOffer)(nil),          // 12: ovgate.v1.DomainOffer
-	(*VMIdentity)(nil),           // 13: ovgate.v1.VMIdentity
-	(*HostIdentity)(nil),         // 14: ovgate.v1.HostIdentity
-	(*Signed)(nil),               // 15: ovgate.v1.Signed
-	(*Transfer)(nil),             // 16: ovgate.v1.Transfer
+	(MigrationPhase)(0),          // 0: ovgate.v1.MigrationPhase
+	(*QEMUProcess)(nil),          // 1: ovgate.v1.QEMUProcess
+	(*AttachQEMURequest)(nil),    // 2: ovgate.v1.AttachQEMURequest
+	(*AttachQEMUResponse)(nil),   // 3: ovgate.v1.AttachQEMUResponse
+	(*OfferQEMURequest)(nil),     // 4: ovgate.v1.OfferQEMURequest
+	(*OfferQEMUResponse)(nil),    // 5: ovgate.v1.OfferQEMUResponse
+	(*PrepareQEMURequest)(nil),   // 6: ovgate.v1.PrepareQEMURequest
+	(*PrepareQEMUResponse)(nil),  // 7: ovgate.v1.PrepareQEMUResponse
+	(*WithdrawQEMURequest)(nil),  // 8: ovgate.v1.WithdrawQEMURequest
+	(*WithdrawQEMUResponse)(nil), // 9: ovgate.v1.WithdrawQEMUResponse
+	(*QEMURecord)(nil),           // 10: ovgate.v1.QEMURecord
+	(*DomainRecord)(nil),         // 11: ovgate.v1.DomainRecord
+	(*GuestInterface)(nil),       // 12: ovgate.v1.GuestInterface
+	(*DomainOffer)(nil),          // 13: ovgate.v1.DomainOffer
+	(*VMIdentity)(nil),           // 14: ovgate.v1.VMIdentity
+	(*HostIdentity)(nil),         // 15: ovgate.v1.HostIdentity
+	(*Signed)(nil),               // 16: ovgate.v1.Signed
+	(*Transfer)(nil),             // 17: ovgate.v1.Transfer
 }
 var file_ovgate_v1_qemu_proto_depIdxs = []int32{
-	13, // 0: ovgate.v1.AttachQEMURequest.vm:type_name -> ovgate.v1.VMIdentity
-	0,  // 1: ovgate.v1.AttachQEMURequest.process:type_name -> ovgate.v1.QEMUProcess
-	14, // 2: ovgate.v1.OfferQEMURequest.destination:type_name -> ovgate.v1.HostIdentity
-	0,  // 3: ovgate.v1.PrepareQEMURequest.process:type_name -> ovgate.v1.QEMUProcess
-	13, // 4: ovgate.v1.QEMURecord.vm:type_name -> ovgate.v1.VMIdentity
-	0,  // 5: ovgate.v1.QEMURecord.process:type_name -> ovgate.v1.QEMUProcess
-	14, // 6: ovgate.v1.QEMURecord.destination:type_name -> ovgate.v1.HostIdentity
-	10, // 7: ovgate.v1.QEMURecord.domain:type_name -> ovgate.v1.DomainRecord
-	11, // 8: ovgate.v1.QEMURecord.attached_interface:type_name -> ovgate.v1.GuestInterface
-	11, // 9: ovgate.v1.DomainRecord.interfaces:type_name -> ovgate.v1.GuestInterface
-	15, // 10: ovgate.v1.DomainRecord.spare_grant:type_name -> ovgate.v1.Signed
-	16, // 11: ovgate.v1.DomainOffer.transfer:type_name -> ovgate.v1.Transfer
-	15, // 12: ovgate.v1.DomainOffer.grant:type_name -> ovgate.v1.Signed
-	15, // 13: ovgate.v1.DomainOffer.spare_grant:type_name -> ovgate.v1.Signed
-	1,  // 14: ovgate.v1.QEMUService.AttachQEMU:input_type -> ovgate.v1.AttachQEMURequest
-	3,  // 15: ovgate.v1.QEMUService.OfferQEMU:input_type -> ovgate.v1.OfferQEMURequest
-	5,  // 16: ovgate.v1.QEMUService.PrepareQEMU:input_type -> ovgate.v1.PrepareQEMURequest
-	7,  // 17: ovgate.v1.QEMUService.WithdrawQEMU:input_type -> ovgate.v1.WithdrawQEMURequest
-	2,  // 18: ovgate.v1.QEMUService.AttachQEMU:output_type -> ovgate.v1.AttachQEMUResponse
-	4,  // 19: ovgate.v1.QEMUService.OfferQEMU:output_type -> ovgate.v1.OfferQEMUResponse
-	6,  // 20: ovgate.v1.QEMUService.PrepareQEMU:output_type -> ovgate.v1.PrepareQEMUResponse
-	8,  // 21: ovgate.v1.QEMUService.WithdrawQEMU:output_type -> ovgate.v1.WithdrawQEMUResponse
-	18, // [18:22] is the sub-list for method output_type
-	14, // [14:18] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	14, // 0: ovgate.v1.AttachQEMURequest.vm:type_name -> ovgate.v1.VMIdentity
+	1,  // 1: ovgate.v1.AttachQEMURequest.process:type_name -> ovgate.v1.QEMUProcess
+	15, // 2: ovgate.v1.OfferQEMURequest.destination:type_name -> ovgate.v1.HostIdentity
+	1,  // 3: ovgate.v1.PrepareQEMURequest.process:type_name -> ovgate.v1.QEMUProcess
+	14, // 4: ovgate.v1.QEMURecord.vm:type_name -> ovgate.v1.VMIdentity
+	1,  // 5: ovgate.v1.QEMURecord.process:type_name -> ovgate.v1.QEMUProcess
+	15, // 6: ovgate.v1.QEMURecord.destination:type_name -> ovgate.v1.HostIdentity
+	11, // 7: ovgate.v1.QEMURecord.domain:type_name -> ovgate.v1.DomainRecord
+	12, // 8: ovgate.v1.QEMURecord.attached_interface:type_name -> ovgate.v1.GuestInterface
+	12, // 9: ovgate.v1.DomainRecord.interfaces:type_name -> ovgate.v1.GuestInterface
+	16, // 10: ovgate.v1.DomainRecord.spare_grant:type_name -> ovgate.v1.Signed
+	0,  // 11: ovgate.v1.DomainRecord.migration_phase:type_name -> ovgate.v1.MigrationPhase
+	17, // 12: ovgate.v1.DomainOffer.transfer:type_name -> ovgate.v1.Transfer
+	16, // 13: ovgate.v1.DomainOffer.grant:type_name -> ovgate.v1.Signed
+	16, // 14: ovgate.v1.DomainOffer.spare_grant:type_name -> ovgate.v1.Signed
+	2,  // 15: ovgate.v1.QEMUService.AttachQEMU:input_type -> ovgate.v1.AttachQEMURequest
+	4,  // 16: ovgate.v1.QEMUService.OfferQEMU:input_type -> ovgate.v1.OfferQEMURequest
+	6,  // 17: ovgate.v1.QEMUService.PrepareQEMU:input_type -> ovgate.v1.PrepareQEMURequest
+	8,  // 18: ovgate.v1.QEMUService.WithdrawQEMU:input_type -> ovgate.v1.WithdrawQEMURequest
+	3,  // 19: ovgate.v1.QEMUService.AttachQEMU:output_type -> ovgate.v1.AttachQEMUResponse
+	5,  // 20: ovgate.v1.QEMUService.OfferQEMU:output_type -> ovgate.v1.OfferQEMUResponse
+	7,  // 21: ovgate.v1.QEMUService.PrepareQEMU:output_type -> ovgate.v1.PrepareQEMUResponse
+	9,  // 22: ovgate.v1.QEMUService.WithdrawQEMU:output_type -> ovgate.v1.WithdrawQEMUResponse
+	19, // [19:23] is the sub-list for method output_type
+	15, // [15:19] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_qemu_proto_init() }
@@ -1009,13 +1088,14 @@ func file_ovgate_v1_qemu_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_qemu_proto_rawDesc), len(file_ovgate_v1_qemu_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_ovgate_v1_qemu_proto_goTypes,
 		DependencyIndexes: file_ovgate_v1_qemu_proto_depIdxs,
+		EnumInfos:         file_ovgate_v1_qemu_proto_enumTypes,
 		MessageInfos:      file_ovgate_v1_qemu_proto_msgTypes,
 	}.Build()
 	File_ovgate_v1_qemu_proto = out.File

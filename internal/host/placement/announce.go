@@ -60,6 +60,9 @@ var statesByRole = [...]model.State{
 func (table *Table) setLocation(now time.Time, record *record, role Role, epoch model.Epoch, host model.Host) {
 	record.role = role
 	record.location = model.Location{VM: record.id, Generation: record.generation, Epoch: epoch, State: statesByRole[role], Host: host}
+	if role == RoleRunning {
+		record.location.WithdrawnEpoch = record.withdrawnEpoch
+	}
 	record.preparedEpoch = 0
 	record.refusedEpoch = 0
 	record.isStop = false

@@ -55,3 +55,10 @@ func (table *Table) RaiseEpoch(now time.Time, id model.VMID, epoch model.Epoch) 
 		table.runVM(now, record, epoch)
 	}
 }
+
+// SetWithdrawnEpoch sets model.Location.WithdrawnEpoch for the locations that the VM gets on this host from now until Release.
+func (table *Table) SetWithdrawnEpoch(id model.VMID, epoch model.Epoch) {
+	record := table.getRecord(id)
+	record.withdrawnEpoch = epoch
+	table.records[id] = record
+}

@@ -19,6 +19,8 @@ func EncodeLocation(location model.Location) *ovgatev1.Location {
 		State:      ovgatev1.State(location.State),
 		Host:       location.Host.Name,
 		Source:     location.Source,
+
+		WithdrawnEpoch: uint64(location.WithdrawnEpoch),
 	}
 	if location.Host.Endpoint.IsValid() {
 		message.Endpoint = location.Host.Endpoint.String()
@@ -46,6 +48,8 @@ func DecodeLocation(message *ovgatev1.Location) (model.Location, error) {
 		State:      model.State(message.State),
 		Host:       model.Host{Name: message.Host, Endpoint: endpoint},
 		Source:     message.Source,
+
+		WithdrawnEpoch: model.Epoch(message.WithdrawnEpoch),
 	}, nil
 }
 

@@ -205,6 +205,7 @@ func (f *Follower) activateLocked(trigger string) error {
 	mac, _ := net.ParseMAC(f.record.Process.Mac) // A domain without an interface has none.
 	port := tap.Config{File: f.link.File, Setup: f.link.Setup, MAC: mac, IsRedirected: true, ReachesGuest: f.holdsDevices, AllowsBypass: f.newBypassCheckLocked()}
 	if err := f.agent.ConnectVM("activate_"+trigger, f.record.Vm, port, f.connections, func(table *placement.Table, now time.Time) error {
+		table.SetWithdrawnEpoch(f.ID, model.Epoch(f.record.WithdrawnEpoch))
 		// No migration leads to epoch 1, so only the attach command stands behind it.
 		if entry.Role == placement.RoleRunning || epoch == 1 {
 			return cmp.Or(table.Attach(now, f.ID, epoch), f.reserveLocked(table, now))

@@ -71,6 +71,7 @@ func (f *Follower) offerLocked(destination model.Host) ([]byte, error) {
 	}
 	current, last := f.getEpochsLocked()
 	if err := f.changeRecordLocked(func(record *ovgatev1.QEMURecord) {
+		recordWithdrawal(record)
 		record.ReceivedOffer = nil
 		record.Destination = wire.EncodeHost(destination)
 		record.ReservedEpoch = uint64(last + reservedEpochGap)
@@ -106,7 +107,15 @@ type Epochs struct {
 	Running, Reserved model.Epoch
 }
 
+// recordWithdrawal precedes the end of the record's offer. Its destination may have run a copy of the guest.
+func recordWithdrawal(record *ovgatev1.QEMURecord) {
+	if record.Destination != nil {
+		record.WithdrawnEpoch = cmp.Or(record.WithdrawnEpoch, record.ReservedEpoch)
+	}
+}
+
 func (epochs Epochs) replaceOffer(record *ovgatev1.QEMURecord) {
+	recordWithdrawal(record)
 	record.Epoch = uint64(epochs.Running)
 	record.ReservedEpoch = uint64(epochs.Reserved)
 	record.ReceivedOffer = nil

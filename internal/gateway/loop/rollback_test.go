@@ -1,0 +1,108 @@
+package loop
+
+import (
+	"net/netip"
+	"testing"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/ovgate/ovgate/internal/gateway/session"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
+)
+
+// chainPeer accepts the guest's packets from every host.
+type chainPeer struct{ *fuzzPeer }
+
+func (chainPeer) IsChainEndpoint(model.VMID, netip.AddrPort) bool { return true }
+
+// migratingGuest has one open session to a VM that runs on source at epoch 1.
+type migratingGuest struct {
+	fuzzLoop
+	relay               *relay
+	leg                 *guestLeg
+	source, destination model.Host
+}
+
+func startMigratingGuest(t *testing.T) migratingGuest {
+	guest := migratingGuest{fuzzLoop: newFuzzLoop(t), destination: model.Host{Name: "destination", Endpoint: netip.MustParseAddrPort("127.0.0.1:9")}}
+	guest.config.Gateway = chainPeer{guest.peer}
+	guest.relay, _ = guest.startSession(t)
+	guest.answerPackets()
+	guest.leg = guest.relay.guest
+	guest.source = guest.leg.route.location.Host
+	return guest
+}
+
+func (guest migratingGuest) announceRun(host model.Host, epoch, withdrawnEpoch model.Epoch) {
+	guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Epoch: epoch, State: model.StateRunning, Host: host, WithdrawnEpoch: withdrawnEpoch})
+}
+
+// sendSegment sends the guest's next sequence number, and reports whether TCP has got the segment.
+func (guest migratingGuest) sendSegment(host model.Host, epoch model.Epoch, flags header.TCPFlags) (isAccepted bool) {
+	datagram := encodeGuestDatagram(guest.leg.connection.GatewayPort, flags, 1, guest.peer.firstSequence)
+	outer := fuzzHeader
+	outer.Epoch = epoch
+	outer.Encode(datagram[:tunnel.HeaderSize])
+	guest.counters.packetsFromGuests = 0
+	guest.handleDatagram(host.Endpoint, datagram)
+	return guest.counters.packetsFromGuests == 1
+}
+
+func TestRollbackEndsOnlyASessionThatHasAdvanced(t *testing.T) {
+	const reservedEpoch, progress = 1001, header.TCPFlagAck | header.TCPFlagFin
+	for name, test := range map[string]struct {
+		destinationFlags            header.TCPFlags
+		missesDestination           bool
+		returnEpoch, withdrawnEpoch model.Epoch
+		isExpectedOpen              bool
+	}{
+		"rollback":                        {progress, false, reservedEpoch + 1, reservedEpoch, false},
+		"rollback after a lost location":  {progress, true, reservedEpoch + 1, reservedEpoch, false},
+		"rollback with a requested grant": {progress, false, reservedEpoch + 5, reservedEpoch, false},
+		"rollback of an idle session":     {header.TCPFlagAck, false, reservedEpoch + 1, reservedEpoch, true},
+		"migration back":                  {progress, false, 2 * reservedEpoch, 0, true},
+		"migration back and cancellation": {progress, false, 3*reservedEpoch + 1, 3 * reservedEpoch, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			guest := startMigratingGuest(t)
+			if !test.missesDestination {
+				guest.announceRun(guest.destination, reservedEpoch, 0)
+			}
+			if !guest.sendSegment(guest.source, 1, header.TCPFlagAck) || !guest.sendSegment(guest.destination, reservedEpoch, test.destinationFlags) {
+				t.Fatal("a segment of the migration was dropped")
+			}
+			// The source's segments overtake its location.
+			for _, epoch := range []model.Epoch{1, test.returnEpoch} {
+				if isAccepted := guest.sendSegment(guest.source, epoch, header.TCPFlagAck); isAccepted != (test.destinationFlags != progress) {
+					t.Errorf("the source's segment at epoch %d: isAccepted is %t after the destination's flags %q", epoch, isAccepted, test.destinationFlags)
+				}
+			}
+			guest.announceRun(guest.source, test.returnEpoch, test.withdrawnEpoch)
+			if isOpen := guest.relay.machine.State() == session.Open; isOpen != test.isExpectedOpen {
+				t.Fatalf("isOpen is %t, expected %t", isOpen, test.isExpectedOpen)
+			}
+			if test.isExpectedOpen && !guest.sendSegment(guest.source, test.returnEpoch, header.TCPFlagAck) {
+				t.Error("the segment of the VM's host was dropped")
+			}
+		})
+	}
+}
+
+func TestLateSegmentOfAHandoffIsAccepted(t *testing.T) {
+	guest := startMigratingGuest(t)
+	guest.announceRun(guest.destination, 2, 0)
+	if !guest.sendSegment(guest.destination, 2, header.TCPFlagAck|header.TCPFlagFin) || !guest.sendSegment(guest.source, 1, header.TCPFlagAck) {
+		t.Error("a segment was dropped")
+	}
+}
+
+func TestPlacementAtALowerEpochKeepsTheSession(t *testing.T) {
+	guest := startMigratingGuest(t)
+	guest.announceRun(guest.destination, 1001, 0)
+	guest.sendSegment(guest.destination, 1001, header.TCPFlagAck|header.TCPFlagFin)
+	guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Generation: 1, Epoch: 2, State: model.StateRunning, Host: guest.source})
+	if !guest.sendSegment(guest.source, 2, header.TCPFlagAck) {
+		t.Error("the segment of the VM's host was dropped")
+	}
+}
