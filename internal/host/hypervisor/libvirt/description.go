@@ -125,6 +125,22 @@ func (current status) isSettled() bool {
 	return current.getGuestState() != qemu.StateStopped && current != status{golibvirt.DomainRunning, int32(golibvirt.DomainRunningPostcopy)}
 }
 
+// getMigrationPhase reports whether the status shows a phase. isOfferDisclosed tells that a suspended guest is
+// migrating, which leaves its status unchanged.
+func (current status) getMigrationPhase(isOfferDisclosed bool) (phase ovgatev1.MigrationPhase, isKnown bool) {
+	switch current {
+	case status{golibvirt.DomainRunning, int32(golibvirt.DomainRunningPostcopy)}, status{golibvirt.DomainRunning, int32(golibvirt.DomainRunningPostcopyFailed)}:
+		return ovgatev1.MigrationPhase_MIGRATION_PHASE_POSTCOPY, true
+	case status{golibvirt.DomainPaused, int32(golibvirt.DomainPausedMigration)}, status{golibvirt.DomainPaused, int32(golibvirt.DomainPausedPostcopy)},
+		status{golibvirt.DomainPaused, int32(golibvirt.DomainPausedPostcopyFailed)}:
+		return ovgatev1.MigrationPhase_MIGRATION_PHASE_SWITCHOVER, true
+	}
+	if isOfferDisclosed && current.getGuestState() == qemu.StateSuspended {
+		return ovgatev1.MigrationPhase_MIGRATION_PHASE_SWITCHOVER, true
+	}
+	return ovgatev1.MigrationPhase_MIGRATION_PHASE_UNSPECIFIED, current.isSettled()
+}
+
 // description is what libvirt and the kernel say about a domain. Without a process, it has only the status.
 type description struct {
 	status

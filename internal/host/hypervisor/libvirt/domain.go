@@ -171,6 +171,9 @@ func (d *domain) updateFollower(follower *qemu.Follower) error {
 		return nil
 	}
 	follower.SetState(d.description.getGuestState(), trigger)
+	if phase, isKnown := d.description.getMigrationPhase(d.isOfferDisclosed.Load()); isKnown {
+		follower.SetMigrationPhase(phase)
+	}
 	if err := follower.SetInterfaces(d.description.interfaces); err != nil {
 		d.isChanged.Store(true)
 		return err

@@ -92,17 +92,26 @@ func (ended exit) chooseAction(role placement.Role, now time.Time) exitAction {
 		return actionStop
 	case ended.cause == causeUnknown:
 		return actionWait
+	case ended.record.Domain.GetMigrationPhase() == ovgatev1.MigrationPhase_MIGRATION_PHASE_POSTCOPY:
+		return actionStop
 	case ended.record.ReceivedOffer != nil:
 		return actionWait // The source continues a guest whose destination has failed.
-	case role == placement.RoleForwarding && !ended.isAbandoned:
+	case role == placement.RoleForwarding && !ended.isAbandoned, ended.mayBeLeftover():
 		return actionWait // The guest was paused for a migration, which may have succeeded.
 	}
 	return actionStop
 }
 
+// mayBeLeftover reports whether the guest had stopped for a migration whose destination has not denied having it.
+// Unlike the VM's role, that needs no running agent on the destination.
+func (ended exit) mayBeLeftover() bool {
+	return ended.record.Domain.GetMigrationPhase() == ovgatev1.MigrationPhase_MIGRATION_PHASE_SWITCHOVER && !ended.isAbandoned
+}
+
 // mayHaveMigrated allows for the event that names the cause, which follows the exit.
 func (ended exit) mayHaveMigrated(now time.Time) bool {
-	return ended.cause == causeMigrated || (ended.cause == causeUnknown && now.Sub(ended.time) >= checkInterval)
+	isUncertain := ended.cause == causeUnknown || (ended.cause == causeStopped && ended.mayBeLeftover())
+	return ended.cause == causeMigrated || (isUncertain && now.Sub(ended.time) >= checkInterval)
 }
 
 func (d *domain) addExit(record *ovgatev1.QEMURecord, cause exitCause) {

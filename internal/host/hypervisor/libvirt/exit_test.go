@@ -41,3 +41,34 @@ func TestStopNeedsEvidenceThatNoCopyRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestLastStatusDecidesAboutADestroyedDomain(t *testing.T) {
+	running, migrating := status{state: golibvirt.DomainRunning}, status{golibvirt.DomainPaused, int32(golibvirt.DomainPausedMigration)}
+	suspended, postcopy := status{golibvirt.DomainPaused, int32(golibvirt.DomainPausedUser)}, status{golibvirt.DomainRunning, int32(golibvirt.DomainRunningPostcopy)}
+	for name, test := range map[string]struct {
+		statuses                      []status
+		receivedOffer                 []byte
+		isOfferDisclosed, isAbandoned bool
+		expected                      exitAction
+	}{
+		"leftover copy":                   {statuses: []status{running, migrating}, expected: actionWait},
+		"leftover copy that shuts down":   {statuses: []status{migrating, {state: golibvirt.DomainShutdown}}, expected: actionWait},
+		"leftover of a suspended guest":   {statuses: []status{suspended}, isOfferDisclosed: true, expected: actionWait},
+		"abandoned by the destination":    {statuses: []status{migrating}, isAbandoned: true, expected: actionStop},
+		"continued after its pause":       {statuses: []status{migrating, running}, isOfferDisclosed: true, expected: actionStop},
+		"suspended":                       {statuses: []status{suspended}, expected: actionStop},
+		"destination in post-copy":        {statuses: []status{postcopy}, receivedOffer: []byte{1}, expected: actionStop},
+		"destination of failed post-copy": {statuses: []status{{golibvirt.DomainRunning, int32(golibvirt.DomainRunningPostcopyFailed)}}, receivedOffer: []byte{1}, expected: actionStop},
+		"destination after post-copy":     {statuses: []status{postcopy, running}, receivedOffer: []byte{1}, expected: actionWait},
+	} {
+		ended := exit{record: &ovgatev1.QEMURecord{ReceivedOffer: test.receivedOffer, Domain: &ovgatev1.DomainRecord{}}, cause: causeStopped, isAbandoned: test.isAbandoned}
+		for _, current := range test.statuses {
+			if phase, isKnown := current.getMigrationPhase(test.isOfferDisclosed); isKnown {
+				ended.record.Domain.MigrationPhase = phase
+			}
+		}
+		if action := ended.chooseAction(placement.RoleNone, ended.time); action != test.expected {
+			t.Errorf("%s: the action is %d, expected %d", name, action, test.expected)
+		}
+	}
+}

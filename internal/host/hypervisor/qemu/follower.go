@@ -334,3 +334,15 @@ func (f *Follower) release() error {
 	}
 	return cmp.Or(f.agent.ReleaseVM(f.ID), f.link.RemoveFilters())
 }
+
+// SetMigrationPhase records the phase of a domain's migration, for the decision about the exit of its process.
+func (f *Follower) SetMigrationPhase(phase ovgatev1.MigrationPhase) {
+	f.applyChange(func() error {
+		// A guest that waits on a destination has the same status as one that has stopped on a source.
+		isArriving := phase == ovgatev1.MigrationPhase_MIGRATION_PHASE_SWITCHOVER && f.record.ReceivedOffer != nil
+		if isArriving || phase == f.record.Domain.MigrationPhase {
+			return nil
+		}
+		return f.changeRecordLocked(func(record *ovgatev1.QEMURecord) { record.Domain.MigrationPhase = phase })
+	})
+}
