@@ -8,6 +8,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/ovgate/ovgate/internal/host/datapath/conntrack"
+	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
@@ -85,4 +86,34 @@ func TestAnswerAfterTheLastRoundRestartsTheRoundsOnce(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestSuspendedGuestIsResetAtItsResume(t *testing.T) {
+	for _, suspension := range []time.Duration{conntrack.SweepInterval, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			guest := startTickledGuest(t, 1, 0)
+			applyEvent := func(event func(table *placement.Table, now time.Time)) {
+				guest.plane.UpdateTable(func(table *placement.Table, now time.Time) {
+					event(table, now)
+					guest.plane.UpdateEpochs(table)
+				})
+			}
+			applyEvent(func(table *placement.Table, now time.Time) { table.Suspend(now, testVM.ID) })
+			for range suspension / conntrack.SweepInterval {
+				time.Sleep(conntrack.SweepInterval)
+				guest.plane.SweepConnections(t.Context())
+				for len(guest.tickles) > 0 {
+					<-guest.tickles // The device's queue is full.
+				}
+			}
+			applyEvent(func(table *placement.Table, now time.Time) { table.EndSuspension(now, testVM.ID) })
+			// The first round may still find the queue full.
+			synctest.Wait()
+			firstCount := len(guest.tickles)
+			time.Sleep(2 * conntrack.ResetInterval)
+			if firstCount == 0 || len(guest.tickles) == firstCount {
+				t.Errorf("after %s: %d tickles at the resume and %d in all, expected one round at once and a further one", suspension, firstCount, len(guest.tickles))
+			}
+		})
+	}
 }

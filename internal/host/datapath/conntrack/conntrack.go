@@ -271,12 +271,17 @@ func (table *Table) GetIncarnation(key Key) model.IncarnationID {
 	return table.entries[key].incarnation
 }
 
-// Sweep removes closed and unresponsive connections, and returns the tickles for the idle ones
-// and for those that ListResets has not ended.
-func (table *Table) Sweep() (tickles []Tickle) {
+// SweepRecords is the part of Sweep that needs no answer of the guest. It leaves the connections alone.
+func (table *Table) SweepRecords() {
 	table.sweepAborted()
 	table.sweepFences()
 	table.sweepReplays()
+}
+
+// Sweep removes closed and unresponsive connections, and returns the tickles for the idle ones
+// and for those that ListResets has not ended.
+func (table *Table) Sweep() (tickles []Tickle) {
+	table.SweepRecords()
 	for key, value := range table.entries {
 		isClosed := value.hasEnded() || value.isDisowned()
 		if (isClosed && value.idleCount > 0) || value.idleCount >= idleSweepCount+maxProbeCount {

@@ -91,3 +91,14 @@ func (table *Table) ListResets(evidence Evidence) (tickles []Tickle, needsRepeti
 	}
 	return tickles, needsRepetition
 }
+
+// RestartResets discounts the rounds of ListResets so far, which a stopped guest could not answer.
+func (table *Table) RestartResets() {
+	for key, value := range table.entries {
+		if value.resetCount > 1 {
+			// A count of 0 would also end the SYNs of Sweep.
+			value.resetCount = 1
+			table.entries[key] = value
+		}
+	}
+}
