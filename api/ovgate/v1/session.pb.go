@@ -1002,8 +1002,10 @@ type VerdictAnswer struct {
 	SilenceMs uint32 `protobuf:"varint,5,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	// For a Subscribe frame. Only the incarnation itself sets it, in a datagram.
 	HeartbeatCookie []byte `protobuf:"bytes,6,opt,name=heartbeat_cookie,json=heartbeatCookie,proto3" json:"heartbeat_cookie,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The incarnation has begun at least this many transfers.
+	TransferCount uint64 `protobuf:"varint,7,opt,name=transfer_count,json=transferCount,proto3" json:"transfer_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VerdictAnswer) Reset() {
@@ -1078,6 +1080,13 @@ func (x *VerdictAnswer) GetHeartbeatCookie() []byte {
 	return nil
 }
 
+func (x *VerdictAnswer) GetTransferCount() uint64 {
+	if x != nil {
+		return x.TransferCount
+	}
+	return 0
+}
+
 // SessionAnswer is the payload of the reply to a session query. Its gateways are the live incarnations that
 // adopt sessions, except the query's holder, in ascending order.
 type SessionAnswer struct {
@@ -1095,8 +1104,10 @@ type SessionAnswer struct {
 	KnowsHolder bool `protobuf:"varint,6,opt,name=knows_holder,json=knowsHolder,proto3" json:"knows_holder,omitempty"`
 	// The holder has begun fewer transfers than the query's limit. The answer then describes no gateways.
 	IsBelowTransferLimit bool `protobuf:"varint,435,opt,name=is_below_transfer_limit,json=isBelowTransferLimit,proto3" json:"is_below_transfer_limit,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The holder has begun at least this many transfers.
+	TransferCount uint64 `protobuf:"varint,7,opt,name=transfer_count,json=transferCount,proto3" json:"transfer_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionAnswer) Reset() {
@@ -1176,6 +1187,13 @@ func (x *SessionAnswer) GetIsBelowTransferLimit() bool {
 		return x.IsBelowTransferLimit
 	}
 	return false
+}
+
+func (x *SessionAnswer) GetTransferCount() uint64 {
+	if x != nil {
+		return x.TransferCount
+	}
+	return 0
 }
 
 type GatewayAddress struct {
@@ -1316,7 +1334,7 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\x0everdict_ca_pem\x18\x02 \x01(\fR\fverdictCaPem\x124\n" +
 	"\x16latest_revocation_unix\x18\x14 \x01(\x03R\x14latestRevocationUnix\x12$\n" +
 	"\rgateway_count\x18\xf5\x01 \x01(\rR\fgatewayCount\x12&\n" +
-	"\x0etransfer_count\x18\xb3\x03 \x01(\x04R\rtransferCount\"\xe9\x01\n" +
+	"\x0etransfer_count\x18\xb3\x03 \x01(\x04R\rtransferCount\"\x90\x02\n" +
 	"\rVerdictAnswer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12+\n" +
 	"\averdict\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\averdict\x12%\n" +
@@ -1324,7 +1342,8 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\awitness\x18\x04 \x01(\x06R\awitness\x12\x1d\n" +
 	"\n" +
 	"silence_ms\x18\x05 \x01(\rR\tsilenceMs\x12)\n" +
-	"\x10heartbeat_cookie\x18\x06 \x01(\fR\x0fheartbeatCookie\"\x9f\x02\n" +
+	"\x10heartbeat_cookie\x18\x06 \x01(\fR\x0fheartbeatCookie\x12%\n" +
+	"\x0etransfer_count\x18\a \x01(\x04R\rtransferCount\"\xc6\x02\n" +
 	"\rSessionAnswer\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\x06R\awitness\x12%\n" +
 	"\x0egateway_digest\x18\x02 \x01(\x06R\rgatewayDigest\x12#\n" +
@@ -1332,7 +1351,8 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\bgateways\x18\x04 \x03(\v2\x19.ovgate.v1.GatewayAddressR\bgateways\x12\x16\n" +
 	"\x06traces\x18\x05 \x03(\rR\x06traces\x12!\n" +
 	"\fknows_holder\x18\x06 \x01(\bR\vknowsHolder\x126\n" +
-	"\x17is_below_transfer_limit\x18\xb3\x03 \x01(\bR\x14isBelowTransferLimit\"N\n" +
+	"\x17is_below_transfer_limit\x18\xb3\x03 \x01(\bR\x14isBelowTransferLimit\x12%\n" +
+	"\x0etransfer_count\x18\a \x01(\x04R\rtransferCount\"N\n" +
 	"\x0eGatewayAddress\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpointB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"

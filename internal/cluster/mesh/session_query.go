@@ -17,6 +17,7 @@ func (mesh *Mesh) answerSessionQuery(query frame.SessionQuery) []byte {
 	if answer.IsBelowTransferLimit = mesh.isBelowTransferLimit(query.Holder, query.TransferLimit); answer.IsBelowTransferLimit {
 		return encodeSessionAnswer(answer)
 	}
+	answer.TransferCount = mesh.getReceivedTransferCount(query.Holder)
 	if trace := mesh.callbacks.TraceSessions; trace != nil {
 		var isReady bool
 		if answer.Traces, isReady = trace(query.SessionIDs); !isReady {

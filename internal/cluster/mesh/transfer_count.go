@@ -51,6 +51,20 @@ func (mesh *Mesh) CountTransfer() {
 // GetTransferCount returns the number of calls of CountTransfer.
 func (mesh *Mesh) GetTransferCount() uint64 { return mesh.transferCount.Load() }
 
+// getReceivedTransferCount returns the highest count in the heartbeats of the gateway incarnation id, however old.
+func (mesh *Mesh) getReceivedTransferCount(id model.IncarnationID) uint64 {
+	mesh.mutex.RLock()
+	defer mesh.mutex.RUnlock()
+	gateway := mesh.peers.byIncarnation[id]
+	if verdict := mesh.verdicts[id]; verdict != nil {
+		gateway = verdict.subject
+	}
+	if gateway == nil {
+		return 0
+	}
+	return gateway.transferCount.count
+}
+
 // isBelowTransferLimit reports whether the gateway incarnation id is known to have begun fewer than limit transfers.
 func (mesh *Mesh) isBelowTransferLimit(id model.IncarnationID, limit uint64) bool {
 	if id == mesh.identity.Incarnation {

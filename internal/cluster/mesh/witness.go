@@ -62,6 +62,8 @@ func (mesh *Mesh) buildVerdictAnswer(subject model.IncarnationID) *ovgatev1.Verd
 		Verdict:     mesh.GetVerdict(subject),
 		Witness:     uint64(mesh.identity.Incarnation),
 		SilenceMs:   uint32(silence.Milliseconds()),
+
+		TransferCount: mesh.getReceivedTransferCount(subject),
 	}
 }
 
