@@ -36,7 +36,7 @@ func (c *connection) confirmAbort(isSent bool) {
 func (conn *Conn) deliverAbort() {
 	ctx, cancel := context.WithTimeout(conn.client.lifetime, conn.monitor.options.ClientTimeout)
 	defer cancel()
-	search := &searcher{monitor: conn.monitor, firstSeedCount: seedCount}
+	search := &searcher{monitor: conn.monitor, budget: conn.monitor.getBudget(conn.holder.Load().incarnation), firstSeedCount: seedCount}
 	for backoff := time.Second; ctx.Err() == nil; backoff = min(2*backoff, maxAbortBackoff) {
 		holder := conn.holder.Load()
 		isDelivered, isAbsent := conn.attemptAbort(ctx, holder)
@@ -48,7 +48,8 @@ func (conn *Conn) deliverAbort() {
 			continue
 		}
 		var found atomic.Pointer[ovgatev1.GatewayAddress]
-		denied := search.runRound(ctx, frame.SessionQuery{Holder: model.IncarnationID(holder.incarnation)}, conn.listSeeds(), []uint64{conn.id}, func(_ int, gateway *ovgatev1.GatewayAddress) { found.Store(gateway) })
+		seeds, _ := conn.listSeeds()
+		denied := search.runRound(ctx, frame.SessionQuery{Holder: model.IncarnationID(holder.incarnation)}, seeds, []uint64{conn.id}, func(_ int, gateway *ovgatev1.GatewayAddress) { found.Store(gateway) })
 		if gateway := found.Load(); gateway != nil {
 			isDelivered, _ = conn.attemptAbort(ctx, newCandidate(gateway))
 		}

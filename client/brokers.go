@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -98,7 +99,7 @@ func newBrokerPool(addresses []string, tlsConfig *tls.Config, options Options) (
 	if len(addresses) == 0 {
 		return nil, errors.New("the list of brokers is empty")
 	}
-	pool := &brokerPool{options: options, tlsConfig: tlsConfig}
+	pool := &brokerPool{options: options, tlsConfig: tlsConfig, latency: latencyEstimate{pacer: options.pacer}}
 	for _, text := range addresses {
 		address, err := parseBrokerAddress(text)
 		if err != nil {
@@ -182,6 +183,10 @@ func (pool *brokerPool) Do(request *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
+func (pool *brokerPool) hasAddress(address string) bool {
+	return slices.ContainsFunc(pool.listBrokers(), func(broker *broker) bool { return broker.address == address })
+}
+
 // listByPreference returns the brokers in random order, with those that failed recently last.
 func (pool *brokerPool) listByPreference() []*broker {
 	now := int64(readClock())
@@ -217,13 +222,14 @@ func callBrokers[Response any](ctx context.Context, pool *brokerPool, credential
 // hedgeBrokers tries each broker at most once.
 func hedgeBrokers[Response any](ctx context.Context, pool *brokerPool, credential credential, call func(context.Context) (Response, error)) (Response, *broker, *Error) {
 	brokers := pool.listByPreference()
-	refusals := make([]*Error, len(brokers))
+	refusals, startedAt := make([]*Error, len(brokers)), readClock()
+	_, isBackingOff := pool.options.pacer.getBrokerBackoff()
 	response, index, err := (&hedge[Response]{
 		latency: &pool.latency,
 		count:   len(brokers),
 		isFinal: func(err error) bool {
 			failure, _ := errors.AsType[*Error](err)
-			return failure.Code != CodeIngressUnavailable || failure.RetryAfter > 0
+			return failure.Code != CodeIngressUnavailable || failure.RetryAfter > 0 || isBackingOff && readClock()-startedAt >= attemptTimeout
 		},
 		attempt: func(ctx context.Context, index int, waitForHandshakeTurn turnFunction) (Response, error) {
 			attemptCtx, cancel := context.WithCancelCause(ctx)
@@ -245,9 +251,15 @@ func hedgeBrokers[Response any](ctx context.Context, pool *brokerPool, credentia
 		},
 	}).run(ctx)
 	failure, _ := errors.AsType[*Error](err)
-	if failure != nil && failure.Code == CodeIngressUnavailable && failure.RetryAfter == 0 {
+	switch {
+	case failure == nil || failure.Code != CodeIngressUnavailable || failure.RetryAfter > 0:
+		pool.options.pacer.clearBrokerBackoff()
+	case cmp.Or(refusals...) != nil:
 		// A broker's own reason says more than another broker's being unreachable.
-		failure = cmp.Or(cmp.Or(refusals...), failure)
+		failure = cmp.Or(refusals...)
+		pool.options.pacer.clearBrokerBackoff()
+	case credential.token != "": // The requests for a verdict have their own budget.
+		pool.options.pacer.recordBrokerFailure(startedAt)
 	}
 	return response, brokers[index], failure
 }

@@ -18,6 +18,11 @@ const maxProxyResponseSize = 64 << 10
 // proxyRefusal is a failure that lasts until the proxy's rules or the client's settings change.
 type proxyRefusal struct{ error }
 
+// proxyDialError means that the proxy has accepted no connection.
+type proxyDialError struct{ error }
+
+func (err proxyDialError) Unwrap() error { return err.error }
+
 // getDialCause returns the Cause for an error of dialServer.
 func getDialCause(err error) Cause {
 	if _, ok := errors.AsType[proxyRefusal](err); ok {
@@ -42,11 +47,22 @@ func (options Options) getProxy(address string) (*url.URL, error) {
 func (options Options) dialServer(ctx context.Context, address string, waitForHandshakeTurn turnFunction) (net.Conn, error) {
 	dialCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
+	start := readClock()
 	socket, err := options.dialTCP(dialCtx, address)
+	if err == nil {
+		latency := readClock() - start
+		if latency >= singleSYNTimeout {
+			latency = getRoundTrip(socket) // Only the kernel knows which SYN was answered.
+		}
+		options.pacer.recordLatency(latency)
+	}
 	if err != nil || waitForHandshakeTurn == nil {
 		return socket, err
 	}
 	if err := waitForHandshakeTurn(ctx); err != nil {
+		if options, ok := socket.(tcpOptions); ok {
+			_ = options.SetLinger(0) // One RST replaces a FIN, its retransmissions and the last ACK. It fails only if the socket is closed.
+		}
 		socket.Close()
 		return nil, err
 	}
@@ -67,7 +83,7 @@ func (options Options) dialTCP(ctx context.Context, address string) (net.Conn, e
 	}
 	conn, err := options.DialContext(ctx, "tcp", net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")))
 	if err != nil {
-		return nil, fmt.Errorf("proxy %s: %w", proxy.Host, err)
+		return nil, proxyDialError{fmt.Errorf("proxy %s: %w", proxy.Host, err)}
 	}
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	err = requestTunnel(conn, proxy, address)

@@ -53,6 +53,20 @@ type reattachment struct {
 	preparation *preparation
 }
 
+// deferReplacement gives a silent connection the time to deliver a late answer. An unanswered Attach frame counts as a failed attempt.
+func (state *reattachment) deferReplacement(now, timeout time.Duration, isAttaching bool) {
+	if isAttaching {
+		timeout += state.increaseBackoff()
+	}
+	state.retryAt = max(state.retryAt, now+timeout)
+}
+
+// increaseBackoff returns the next delay.
+func (state *reattachment) increaseBackoff() time.Duration {
+	state.backoff = min(max(2*state.backoff, minBackoff), maxReattachBackoff)
+	return rand.N(state.backoff)
+}
+
 // needsReplacement requires the mutex.
 func (c *connection) needsReplacement() bool {
 	return c.isSilent && c.session.current == c && !c.session.isEnding
@@ -96,8 +110,7 @@ func (conn *Conn) finishAttempt(err error) {
 		return
 	}
 	retryAfter, _ := admission.ParseRefusal(err)
-	state.backoff = min(max(2*state.backoff, minBackoff), maxReattachBackoff)
-	state.retryAt = now + max(retryAfter, rand.N(state.backoff))
+	state.retryAt = now + max(retryAfter, state.increaseBackoff(), conn.monitor.getTimeout())
 	conn.mutex.Unlock()
 	conn.warnIfOverdue(err)
 }
@@ -247,7 +260,8 @@ func (c *connection) handleAttached(payload []byte) ([]byte, error) {
 	state := &conn.reattachment
 	go c.replayStream(state.previous)
 	c.state, c.attach, conn.gatewayTimeoutMillis = stateReplaying, nil, attached.ClientTimeoutMs
-	state.previous, state.backoff, state.startedAt = nil, 0, 0
+	state.previous, state.backoff, state.retryAt, state.startedAt = nil, 0, 0, 0
+	conn.monitor.clearBrokerBackoff() // The network has returned.
 	if conn.failover != nil {
 		conn.failover.attempt = nil
 	}

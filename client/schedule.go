@@ -7,22 +7,21 @@ import (
 
 const (
 	// A round asks from one to maxRoundSize witnesses. The rounds rotate through all of them.
-	maxRoundSize    = 8
-	outageRoundSize = 2
+	maxRoundSize = 8
 	// A witness with at least minWitnessSilence has missed a heartbeat of the gateway, and at
 	// verdictSilence it normally has the verdict.
 	minWitnessSilence = 400 * time.Millisecond
 	verdictSilence    = 3300 * time.Millisecond
-	// Once all witnesses have been asked, pollInterval separates the rounds, except in the verdictMargin
+	// A witness that misses the gateway is asked once in pollInterval, and in each round of the verdictMargin
 	// that follows the expected time of a verdict.
 	pollInterval  = time.Second
 	verdictMargin = 2 * time.Second
 	// maxVerdictWait is the wait for an expected verdict after which another witness is asked. One that
 	// was frozen counts the gateway's silence from its own resume.
 	maxVerdictWait = 1500 * time.Millisecond
-	// After outageDelay without any answer, the client's own network is down, and outageInterval separates the rounds.
-	outageDelay    = 3 * time.Second
-	outageInterval = 2 * queryInterval
+	// retryInterval follows a round without an answer from a witness that has answered before. All clients of a gateway ask for
+	// its verdict at the same time, so that is more often a queue than a further failure.
+	retryInterval = 2 * queryInterval
 	// brokerDelay is the time for which a TCP connection may be pending before a broker is asked too.
 	brokerDelay = 2*queryInterval - timerSlack
 	// timerSlack allows for rounds that are not exactly periodic.
@@ -38,17 +37,24 @@ const (
 	transportStream
 	// transportBroker is for older nodes, and for proxies that pass only TLS.
 	transportBroker
-	transportCount
 )
 
 // round is the queries to start at one time.
 type round struct {
-	// queryCounts has the number of witnesses to ask over each transport. One call covers all brokers.
-	queryCounts [transportCount]int
-	// repeatsWitness starts with the witness that answered last, instead of the next one.
-	repeatsWitness bool
-	// asksGateway includes the silent gateway itself.
-	asksGateway bool
+	// witnessCount is the number of further witnesses to ask. The first streamCount of them are also asked over TCP.
+	witnessCount, streamCount int
+	// repeatsWitness includes the witness that has last missed the gateway, and asksGateway the silent gateway itself.
+	repeatsWitness, asksGateway, asksBrokers bool
+}
+
+// roundInput is what a round depends on besides the earlier answers.
+type roundInput struct {
+	// answeredAt is the time of the last answer, or the watch's start. timeout is the pacer's.
+	answeredAt, timeout time.Duration
+	// isSuspected is set while the gateway sends Suspected frames.
+	isSuspected, hasPendingStream bool
+	// allowWitnesses returns how many of count witnesses the budget allows, and charges them to it.
+	allowWitnesses func(count int) int
 }
 
 // querySchedule decides, without I/O, when a watch asks how many witnesses. All times are values of readClock.
@@ -57,14 +63,13 @@ type round struct {
 // that is short of CPU time sends no more queries than any other (journal/verdict-queries.md).
 type querySchedule struct {
 	isProxied bool
-	roundAt   time.Duration
-	// roundSize is the number of witnesses in the round at roundAt.
+	// roundAt is the time of the last round, and repeatedAt that of the last one with repeatsWitness.
+	roundAt, repeatedAt time.Duration
+	// roundSize is the number of witnesses that the round at roundAt would have asked without a budget.
 	roundSize int
-	// askedCount is the sum of all rounds' sizes.
-	askedCount int
 	// verdictAt is 0, or the earliest time at which a witness that does not hear the gateway expects the verdict.
-	verdictAt time.Duration
-	hasAnswer bool
+	verdictAt         time.Duration
+	hasMissingWitness bool
 	// isGatewayHeard is set once any answer shows that the gateway ran during the silence. It may then
 	// be on the losing side of a partition, and only some witnesses learn its verdict.
 	isGatewayHeard bool
@@ -77,7 +82,6 @@ type querySchedule struct {
 // recordAnswer takes an answer without a verdict, from a witness that has not heard the gateway for
 // witnessSilence. That counts from the query's start, since the answer may have waited in the socket.
 func (schedule *querySchedule) recordAnswer(startedAt time.Duration, transport queryTransport, witnessSilence time.Duration) {
-	schedule.hasAnswer = true
 	if transport == transportDatagram {
 		schedule.unansweredCount = 0
 	}
@@ -88,6 +92,7 @@ func (schedule *querySchedule) recordAnswer(startedAt time.Duration, transport q
 		schedule.isGatewayHeard = true
 		return
 	}
+	schedule.hasMissingWitness = true
 	expectedAt := startedAt + verdictSilence - witnessSilence
 	if startedAt < expectedAt+verdictMargin {
 		schedule.verdictAt = min(cmp.Or(schedule.verdictAt, expectedAt), expectedAt)
@@ -102,49 +107,56 @@ func (schedule *querySchedule) getRoundDelay(now time.Duration) time.Duration {
 	return queryInterval
 }
 
-// planRound returns the queries that are due. answeredAt is the time of the last answer, or the watch's
-// start. The caller has read the answer to each datagram of the previous round, or found its socket empty.
-func (schedule *querySchedule) planRound(now, answeredAt time.Duration, witnessCount int, hasPendingStream bool) (next round) {
+// planRound returns the queries that are due. The caller has read the answer to each datagram of the previous round, or found its socket empty.
+func (schedule *querySchedule) planRound(now time.Duration, input roundInput) (next round) {
 	if now >= schedule.verdictAt+verdictMargin {
 		schedule.verdictAt = 0
 	}
+	interval := input.timeout
+	isRetry := schedule.hasMissingWitness && input.answeredAt < schedule.roundAt
+	if isRetry {
+		interval = max(interval, retryInterval)
+	}
 	isVerdictDue := schedule.verdictAt != 0 && now >= schedule.verdictAt
-	isPolling := schedule.hasAnswer && schedule.askedCount >= max(witnessCount, maxRoundSize) && !isVerdictDue
-	isOutage := now-answeredAt >= outageDelay && schedule.streamedAt != 0
+	next.repeatsWitness = schedule.hasMissingWitness && (isVerdictDue || schedule.verdictAt == 0 && now-schedule.repeatedAt >= pollInterval-timerSlack)
 	switch {
-	case isOutage && now-schedule.roundAt < outageInterval-timerSlack:
+	case next.repeatsWitness && schedule.repeatedAt < schedule.verdictAt:
+		schedule.roundSize = 0 // Neither congestion nor the budget delays the query at the verdict's expected time.
+	case interval > queryInterval && schedule.roundAt != 0 && now-schedule.roundAt < interval-timerSlack:
 		return round{}
-	case isOutage:
-		schedule.roundSize = outageRoundSize
-	case isPolling && now-schedule.roundAt < pollInterval-timerSlack:
-		return round{}
-	case schedule.isGatewayHeard:
+	case schedule.isGatewayHeard && input.isSuspected:
 		schedule.roundSize = maxRoundSize
-	case now < schedule.verdictAt && now-answeredAt < maxVerdictWait-timerSlack:
+	case schedule.isGatewayHeard && !schedule.hasMissingWitness && now-input.answeredAt < pollInterval-timerSlack:
 		return round{}
-	case now < schedule.verdictAt:
+	case schedule.isGatewayHeard && !schedule.hasMissingWitness && input.answeredAt >= schedule.roundAt:
 		schedule.roundSize = 1
-	case schedule.roundAt < schedule.verdictAt:
+	case now < schedule.verdictAt && now-input.answeredAt < maxVerdictWait-timerSlack:
+		return round{}
+	case isRetry && next.repeatsWitness && schedule.repeatedAt < schedule.roundAt:
+		schedule.roundSize = 0
+	case isRetry:
+		schedule.roundSize, next.repeatsWitness = 1, false
+	case schedule.hasMissingWitness:
 		schedule.roundSize = 1
-		next.repeatsWitness = true
 	default:
 		schedule.roundSize = min(max(2*schedule.roundSize, 1), maxRoundSize)
 	}
-	schedule.roundAt = now
-	schedule.askedCount += schedule.roundSize
-	next.asksGateway = isOutage || schedule.roundSize == maxRoundSize
-	if schedule.isProxied {
-		next.queryCounts[transportStream] = schedule.roundSize
-	} else {
-		next.queryCounts[transportDatagram] = schedule.roundSize
-		next.queryCounts[transportStream] = min(schedule.unansweredCount, schedule.roundSize)
-		schedule.unansweredCount += schedule.roundSize
+	next.witnessCount = input.allowWitnesses(schedule.roundSize)
+	next.asksGateway = next.witnessCount > 0 && (schedule.roundSize == maxRoundSize || schedule.hasMissingWitness && schedule.verdictAt == 0)
+	next.asksBrokers = schedule.streamedAt != 0 && (!input.hasPendingStream || now-schedule.streamedAt >= brokerDelay)
+	next.streamCount = next.witnessCount
+	if !schedule.isProxied {
+		next.streamCount = min(schedule.unansweredCount, next.witnessCount)
+		schedule.unansweredCount += next.witnessCount
 	}
-	if schedule.streamedAt != 0 && (!hasPendingStream || now-schedule.streamedAt >= brokerDelay) {
-		next.queryCounts[transportBroker] = 1
-	}
-	if next.queryCounts[transportStream] > 0 {
+	if next.streamCount > 0 {
 		schedule.streamedAt = cmp.Or(schedule.streamedAt, now)
+	}
+	if next.repeatsWitness {
+		schedule.repeatedAt = now
+	}
+	if next != (round{}) || isRetry {
+		schedule.roundAt = now
 	}
 	return next
 }

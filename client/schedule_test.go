@@ -20,31 +20,49 @@ type scheduleScenario struct {
 	clientDelay time.Duration
 }
 
+// noTransport is the firstTransport of a client that gets no answer.
+const noTransport = transportBroker + 1
+
 // runUntilVerdict returns the time at which the client has the verdict, and its queries of each transport.
-func (scenario scheduleScenario) runUntilVerdict() (now time.Duration, counts [transportCount]int) {
+func (scenario scheduleScenario) runUntilVerdict() (now time.Duration, counts [noTransport]int) {
 	const witnessCount = 8
 	schedule := querySchedule{isProxied: scenario.isProxied}
-	answeredAt, askedCount := scenario.silenceTime, 0
+	answeredAt, askedCount, grantedCount := scenario.silenceTime, 0, 0
+	allowWitnesses := func(count int) int {
+		count = min(count, witnessBurst+int((now-scenario.silenceTime)/pollInterval)-grantedCount)
+		grantedCount += count
+		return count
+	}
 	for now = scenario.silenceTime; now < time.Minute; now += schedule.getRoundDelay(now) + scenario.clientDelay {
-		next := schedule.planRound(now, answeredAt, witnessCount, scenario.hasPendingStream)
-		for transport, count := range next.queryCounts {
-			counts[transport] += count
+		next := schedule.planRound(now, roundInput{answeredAt: answeredAt, isSuspected: scenario.losingCount > 0, hasPendingStream: scenario.hasPendingStream, allowWitnesses: allowWitnesses})
+		roundCounts := [noTransport + 1]int{transportStream: next.streamCount}
+		if !scenario.isProxied {
+			roundCounts[transportDatagram] = next.witnessCount
+		}
+		if next.asksBrokers {
+			roundCounts[transportBroker] = 1
+		}
+		rotatingCount := roundCounts[scenario.firstTransport]
+		if next.repeatsWitness {
+			roundCounts[scenario.firstTransport]++
+		}
+		for transport := range counts {
+			counts[transport] += roundCounts[transport]
 		}
 		if next.asksGateway && !scenario.isProxied {
 			counts[transportDatagram]++
 		}
-		if scenario.firstTransport == transportCount {
-			continue
-		}
-		for range next.queryCounts[scenario.firstTransport] {
-			isLosing := askedCount%witnessCount < scenario.losingCount
-			askedCount++
+		for index := range roundCounts[scenario.firstTransport] {
+			isLosing := index < rotatingCount && askedCount%witnessCount < scenario.losingCount
+			if index < rotatingCount {
+				askedCount++
+			}
 			switch {
 			case isLosing:
 				schedule.recordAnswer(now, scenario.firstTransport, 0)
 			case now >= scenario.verdictTime:
 				return now, counts
-			case askedCount == 1:
+			case askedCount == 1 && index < rotatingCount:
 				schedule.recordAnswer(now, scenario.firstTransport, now-scenario.firstWitnessDelay)
 			default:
 				schedule.recordAnswer(now, scenario.firstTransport, now)
@@ -60,16 +78,16 @@ func TestQuerySchedule(t *testing.T) {
 	for name, test := range map[string]struct {
 		scenario       scheduleScenario
 		expectedTime   time.Duration
-		expectedCounts [transportCount]int
+		expectedCounts [noTransport]int
 	}{
 		"early silence":          {scheduleScenario{silenceTime: 500 * millisecond, verdictTime: usualTime}, 3300 * millisecond, [...]int{3, 0, 0}},
 		"late silence":           {scheduleScenario{silenceTime: 2500 * millisecond, verdictTime: usualTime}, 3300 * millisecond, [...]int{2, 0, 0}},
-		"late verdict":           {scheduleScenario{silenceTime: time.Second, verdictTime: 4250 * millisecond}, 4300 * millisecond, [...]int{27, 0, 0}},
+		"late verdict":           {scheduleScenario{silenceTime: time.Second, verdictTime: 4250 * millisecond}, 4300 * millisecond, [...]int{11, 0, 0}},
 		"resumed witness":        {scheduleScenario{silenceTime: 2500 * millisecond, verdictTime: usualTime, firstWitnessDelay: 2 * time.Second}, 4000 * millisecond, [...]int{2, 0, 0}},
 		"late client":            {scheduleScenario{silenceTime: time.Second, verdictTime: usualTime, clientDelay: 4 * time.Second}, 5250 * millisecond, [...]int{2, 0, 0}},
-		"losing side":            {scheduleScenario{silenceTime: 4 * time.Second, verdictTime: usualTime, losingCount: 7}, 4250 * millisecond, [...]int{10, 0, 0}},
+		"losing side":            {scheduleScenario{silenceTime: 4 * time.Second, verdictTime: usualTime, losingCount: 7}, 4250 * millisecond, [...]int{9, 0, 0}},
 		"proxy":                  {scheduleScenario{isProxied: true, firstTransport: transportStream, silenceTime: time.Second, verdictTime: usualTime}, 3300 * millisecond, [...]int{0, 3, 0}},
-		"no UDP":                 {scheduleScenario{firstTransport: transportStream, silenceTime: time.Second, verdictTime: usualTime}, 3300 * millisecond, [...]int{5, 3, 0}},
+		"no UDP":                 {scheduleScenario{firstTransport: transportStream, silenceTime: time.Second, verdictTime: usualTime}, 3300 * millisecond, [...]int{4, 3, 0}},
 		"no UDP and older nodes": {scheduleScenario{firstTransport: transportBroker, silenceTime: 4 * time.Second, verdictTime: usualTime}, 4500 * millisecond, [...]int{7, 4, 1}},
 		"proxy that drops plain TCP": {
 			scheduleScenario{isProxied: true, firstTransport: transportBroker, hasPendingStream: true, silenceTime: 4 * time.Second, verdictTime: usualTime},
@@ -83,9 +101,9 @@ func TestQuerySchedule(t *testing.T) {
 }
 
 func TestQueriesSlowDownDuringAnOutage(t *testing.T) {
-	duration, counts := scheduleScenario{firstTransport: transportCount, silenceTime: time.Second}.runUntilVerdict()
-	if rate := float64(counts[transportDatagram]) / duration.Seconds(); rate < 5 || rate > 8 {
-		t.Errorf("the client sent %.1f datagrams a second, expected 5 to 8", rate)
+	duration, counts := scheduleScenario{firstTransport: noTransport, silenceTime: time.Second}.runUntilVerdict()
+	if rate := float64(counts[transportDatagram]) / duration.Seconds(); rate < 1 || rate > 2.5 {
+		t.Errorf("the client sent %.1f datagrams a second, expected 1 to 2.5", rate)
 	}
 }
 
@@ -96,8 +114,8 @@ func TestQueriesSlowDownWhileNoVerdictIsDue(t *testing.T) {
 	} {
 		duration, counts := scenario.runUntilVerdict()
 		rate := float64(counts[transportDatagram]) / duration.Seconds()
-		if rate < 8 || rate > 10 || counts[transportStream]+counts[transportBroker] > 0 {
-			t.Errorf("%s: the queries in %v are %v, expected only 8 to 10 datagrams a second", name, duration, counts)
+		if rate < 1 || rate > 3.5 || counts[transportStream]+counts[transportBroker] > 0 {
+			t.Errorf("%s: the queries in %v are %v, expected only 1 to 3.5 datagrams a second", name, duration, counts)
 		}
 	}
 }

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -43,8 +45,8 @@ type searchState struct {
 // searcher runs the successive rounds for the sessions of one holder. It belongs to one goroutine.
 type searcher struct {
 	monitor *monitor
-	// streams, unless it is nil, limits the TCP queries for the list.
-	streams *streamBudget
+	// budget is the holder's.
+	budget *queryBudget
 	// terms has the highest term of each session's tombstones.
 	terms map[uint64]uint32
 	// responders has the endpoints of the gateways that have answered the last round.
@@ -57,6 +59,8 @@ type searcher struct {
 	firstSeedCount int
 	// onAnswer, if set, is called concurrently with each gateway that answers.
 	onAnswer func(*ovgatev1.GatewayAddress)
+	// onTransferCount, if set, is called concurrently with the number of the holder's transfers in each answer.
+	onTransferCount func(uint64)
 }
 
 // gatewayList is the gateways of one node's SessionAnswer.
@@ -73,7 +77,11 @@ func newCandidate(gateway *ovgatev1.GatewayAddress) *holder {
 
 // searchSessions runs beside a watch's queries. A session stays with the watch until a gateway proves that it has it.
 func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
-	search := &searcher{monitor: monitor, streams: watch.streams}
+	search := &searcher{monitor: monitor, budget: watch.budget, onTransferCount: func(count uint64) {
+		monitor.mutex.Lock()
+		defer monitor.mutex.Unlock()
+		watch.transferCount = max(watch.transferCount, count)
+	}}
 	if monitor.options.Failover {
 		search.onAnswer = func(gateway *ovgatev1.GatewayAddress) {
 			monitor.mutex.Lock()
@@ -95,11 +103,12 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 		query := frame.SessionQuery{Holder: model.IncarnationID(watch.incarnation), TransferLimit: math.MaxUint64}
 		search.witnessQuorum = 1
 		monitor.mutex.Lock()
-		startedAt, lastWitness, isRecentCrash := readClock(), watch.lastWitness, watch.hasCrashed
+		startedAt, lastWitness, isRecentCrash, seemsLost := readClock(), watch.lastWitness, watch.hasCrashed, false
 		for c, silence := range watch.sessions {
 			if silence.isSearchDue(startedAt) {
 				silence.search.startedAt = startedAt
 				isRecentCrash = isRecentCrash && !silence.wasAbsent() && !silence.isReplaced
+				seemsLost = seemsLost || silence.lostAt != 0
 				connections, silences, ids = append(connections, c), append(silences, silence), append(ids, c.session.id)
 				search.recordTerm(c.session.id, c.session.holder.Load().term)
 				query.TransferLimit = min(query.TransferLimit, c.getTransferLimit(watch, silence))
@@ -111,15 +120,15 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 			continue
 		}
 		time.AfterFunc(shortSearchTimeout, watch.evidenceChanges.Notify)
-		seeds := connections[0].session.listSeeds()
-		if search.witnessQuorum > 1 && len(seeds) < 2*search.witnessQuorum {
-			query.TransferLimit = 0 // So few nodes may not make the quorum, and a full search costs no more.
+		seeds, gatewayCount := connections[0].session.listSeeds()
+		if search.witnessQuorum > 1 && gatewayCount < 2*search.witnessQuorum {
+			query.TransferLimit = 0 // So few gateways may not make the quorum, and a full search costs no more.
 		}
 		search.firstSeedCount = seedCount
 		if roundCount++; roundCount%2 == 1 && lastWitness != "" {
 			seeds, search.firstSeedCount = append([]string{lastWitness}, seeds...), search.witnessQuorum
 		}
-		if isRecentCrash {
+		if isRecentCrash || !seemsLost {
 			// Nothing answers there, and an empty list would wait for it until queryInterval.
 			seeds = slices.DeleteFunc(seeds, func(seed string) bool { return seed == watch.endpoint })
 		}
@@ -155,23 +164,33 @@ func (c *connection) getTransferLimit(watch *watch, silence *silence) uint64 {
 	return c.transferCount + 1
 }
 
+// getKnownTransferCount returns the number of the holder's transfers that had ended at its last Witnesses frame. It requires the mutex.
+func (c *connection) getKnownTransferCount() uint64 {
+	if c.session.holder.Load().isUnconfirmed {
+		return 0 // The count is the previous holder's.
+	}
+	return cmp.Or(c.session.reattachment.previous, c).transferCount
+}
+
 // listSeeds returns the endpoints of all nodes that the session knows, in random order. A rebooted node normally has the same one.
-func (conn *Conn) listSeeds() []string {
+// The brokers follow the gatewayCount others, since their links carry the reconnects after a crash.
+func (conn *Conn) listSeeds() (seeds []string, gatewayCount int) {
 	conn.mutex.Lock()
-	seeds := append(strings.Fields(conn.brokerWitnesses.Value()+" "+conn.gatewayWitnesses.Value()), conn.holder.Load().endpoint)
+	seeds = append(strings.Fields(conn.brokerWitnesses.Value()+" "+conn.gatewayWitnesses.Value()), conn.holder.Load().endpoint)
 	conn.mutex.Unlock()
-	for _, broker := range conn.monitor.brokers.listBrokers() {
+	slices.Sort(seeds)
+	seeds = slices.DeleteFunc(slices.Compact(seeds), conn.monitor.brokers.hasAddress)
+	rand.Shuffle(len(seeds), func(a, b int) { seeds[a], seeds[b] = seeds[b], seeds[a] })
+	gatewayCount = len(seeds)
+	for _, broker := range conn.monitor.brokers.listByPreference() {
 		seeds = append(seeds, broker.address)
 	}
-	slices.Sort(seeds)
-	seeds = slices.Compact(seeds)
-	rand.Shuffle(len(seeds), func(a, b int) { seeds[a], seeds[b] = seeds[b], seeds[a] })
-	return seeds
+	return seeds, gatewayCount
 }
 
 // runRound reports for each of ids whether all gateways deny it. It calls onFound, concurrently, as soon as a gateway has one.
 func (search *searcher) runRound(ctx context.Context, query frame.SessionQuery, seeds []string, ids []uint64, onFound func(index int, gateway *ovgatev1.GatewayAddress)) (denied []bool) {
-	search.timeout = max(search.timeout, queryTimeout)
+	search.timeout = max(search.timeout, queryTimeout, 2*search.budget.getTimeout())
 	denied = make([]bool, len(ids))
 	if count := len(search.responders); count > 0 {
 		seeds = append([]string{search.responders[rand.N(count)]}, seeds...)
@@ -242,7 +261,7 @@ func (list *gatewayList) getGateways() []*ovgatev1.GatewayAddress {
 }
 
 // fetchAnyList returns the first list with a gateway or the denial that completes witnessQuorum, or else an empty list, or nil.
-// It asks firstSeedCount of the seeds at once, a further one after each failure, and seedCount in each queryInterval.
+// It asks firstSeedCount of the seeds at once, a further one after each failure, and up to seedCount in each queryInterval, or in the pacer's timeout.
 func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQuery, seeds []string) (emptyList *gatewayList) {
 	ctx, cancel := context.WithTimeout(ctx, search.timeout)
 	defer cancel()
@@ -255,7 +274,7 @@ func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQue
 	}
 	var denyingWitnesses []uint64
 	askSeeds(search.firstSeedCount)
-	for ticks := time.Tick(queryInterval); pendingCount > 0; {
+	for ticks, tickCount := time.Tick(max(queryInterval, search.budget.getTimeout())), 1; pendingCount > 0; {
 		select {
 		case list := <-results:
 			pendingCount--
@@ -278,7 +297,8 @@ func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQue
 			if emptyList != nil && len(seeds) == 0 {
 				return emptyList
 			}
-			askSeeds(seedCount)
+			askSeeds(min(tickCount, seedCount))
+			tickCount++
 		}
 	}
 	return emptyList
@@ -287,7 +307,7 @@ func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQue
 // fetchList returns nil unless the node at endpoint gives a whole list.
 func (search *searcher) fetchList(ctx context.Context, query frame.SessionQuery, endpoint string) *gatewayList {
 	for list := (&gatewayList{}); ; query.GatewayIndex = uint16(len(list.gateways)) {
-		answer := search.monitor.exchangeSessionQuery(ctx, query, endpoint, search.streams)
+		answer := search.exchangeSessionQuery(ctx, query, endpoint)
 		switch {
 		case answer.GetIsBelowTransferLimit():
 			return &gatewayList{denyingWitness: answer.Witness}
@@ -317,7 +337,7 @@ func (search *searcher) queryGateway(ctx context.Context, query frame.SessionQue
 			defer func() { <-slots }()
 			ctx, cancel := context.WithTimeout(ctx, search.timeout)
 			defer cancel()
-			if answer := search.monitor.exchangeSessionQuery(ctx, batch, endpoint, nil); len(answer.GetTraces()) == len(batch.SessionIDs) {
+			if answer := search.exchangeSessionQuery(ctx, batch, endpoint); len(answer.GetTraces()) == len(batch.SessionIDs) {
 				onAnswer(batchIndex, answer)
 			} else {
 				fail()
@@ -328,65 +348,96 @@ func (search *searcher) queryGateway(ctx context.Context, query frame.SessionQue
 	return ctx.Err() == nil
 }
 
-// exchangeSessionQuery returns nil if no answer arrives before the end of ctx. It sends a datagram, and also uses
-// TCP if that fails or has no answer within recoveryDelay, and streams allows it. Behind a proxy it uses only TCP.
-func (monitor *monitor) exchangeSessionQuery(ctx context.Context, sessionQuery frame.SessionQuery, endpoint string, streams *streamBudget) *ovgatev1.SessionAnswer {
+// exchangeSessionQuery returns nil if no answer arrives before the end of ctx. It sends a datagram. If that fails or
+// is overdue, it adds TCP where the budget allows that, and repeats a query for sessions with a backoff. Behind a proxy it uses only TCP.
+func (search *searcher) exchangeSessionQuery(ctx context.Context, sessionQuery frame.SessionQuery, endpoint string) (answer *ovgatev1.SessionAnswer) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	encoded := sessionQuery.Encode()
+	defer func() {
+		if search.onTransferCount != nil {
+			search.onTransferCount(answer.GetTransferCount())
+		}
+	}()
+	monitor, encoded := search.monitor, sessionQuery.Encode()
 	if monitor.isProxied(endpoint) {
-		return monitor.sendSessionQuery(ctx, query{transportStream, endpoint}, encoded)
+		return monitor.sendSessionQueryOnStream(ctx, endpoint, encoded, unlimitedStream)
 	}
-	answers := make(chan *ovgatev1.SessionAnswer, 2)
-	sendQuery := func(transport queryTransport, message []byte) {
-		answer := monitor.sendSessionQuery(ctx, query{transport, endpoint}, message)
-		if answer != nil {
-			streams.recordAnswer(transport)
-		}
-		answers <- answer
-	}
-	go sendQuery(transportDatagram, frame.PadQuery(encoded))
-	pendingCount := 1
-	select {
-	case answer := <-answers:
-		if pendingCount--; answer != nil {
-			return answer
-		}
-	case <-time.After(recoveryDelay):
-	}
-	if streams.allowWitnessQuery() {
+	answers, pendingCount := make(chan *ovgatev1.SessionAnswer), 0
+	startQuery := func(send func() *ovgatev1.SessionAnswer) {
 		pendingCount++
-		go sendQuery(transportStream, encoded)
+		go func() {
+			select {
+			case answers <- send():
+			case <-ctx.Done():
+			}
+		}()
 	}
-	for range pendingCount {
-		if answer := <-answers; answer != nil {
-			return answer
+	sendDatagram := func() *ovgatev1.SessionAnswer { return monitor.sendSessionDatagram(ctx, endpoint, encoded) }
+	startQuery(sendDatagram)
+	for delay, isFirst := max(minSearchDelay, search.budget.getTimeout()), true; pendingCount > 0; isFirst = false {
+		select {
+		case answer = <-answers:
+			if pendingCount--; answer != nil {
+				return answer
+			}
+			if !isFirst {
+				continue
+			}
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return nil
 		}
+		permit, usesStream := streamPermit{}, false
+		if isFirst {
+			permit, usesStream = search.budget.allowStream(bucketWitnessStreams, false)
+		}
+		if usesStream {
+			startQuery(func() *ovgatev1.SessionAnswer {
+				return monitor.sendSessionQueryOnStream(ctx, endpoint, encoded, permit)
+			})
+		} else if len(sessionQuery.SessionIDs) > 0 && monitor.passesDatagrams.Load() {
+			// No other node can answer instead, and a new round would repeat the queries to all gateways.
+			startQuery(sendDatagram)
+		}
+		delay = max(2*delay, retryInterval)
 	}
 	return nil
 }
 
-// sendSessionQuery returns the answer, or nil after any error.
-func (monitor *monitor) sendSessionQuery(ctx context.Context, query query, encoded []byte) (answer *ovgatev1.SessionAnswer) {
-	socket, closeSocket, err := monitor.dialQuerySocket(ctx, query)
+// sendSessionDatagram returns the answer, or nil after any error. Like runDatagramQuery, it outlasts ctx.
+func (monitor *monitor) sendSessionDatagram(ctx context.Context, endpoint string, encoded []byte) *ovgatev1.SessionAnswer {
+	socket, closeSocket, err := monitor.dialQuerySocket(context.WithoutCancel(ctx), query{transportDatagram, endpoint})
 	if err != nil {
 		return nil
 	}
 	defer closeSocket()
-	if _, err = socket.Write(encoded); err != nil {
+	datagram, startedAt := frame.PadQuery(encoded), readClock()
+	if _, err = socket.Write(datagram); err != nil {
 		return nil
 	}
-	if query.transport == transportStream {
-		answer, err = frame.ReadSessionAnswer(socket)
-	} else {
-		var count int
-		datagram := make([]byte, frame.QuerySize)
-		if count, err = socket.Read(datagram); err == nil {
-			answer, err = frame.ParseSessionAnswer(datagram[:count])
-		}
-	}
+	count, err := newDatagramReader(socket).readDatagram(datagram, startedAt+maxLatency)
 	if err != nil {
 		return nil
 	}
+	answer, err := frame.ParseSessionAnswer(datagram[:count])
+	if err != nil {
+		return nil
+	}
+	monitor.pacer.recordAnswer(transportDatagram, startedAt)
+	return answer
+}
+
+// sendSessionQueryOnStream returns the answer, or nil after any error.
+func (monitor *monitor) sendSessionQueryOnStream(ctx context.Context, endpoint string, encoded []byte, permit streamPermit) (answer *ovgatev1.SessionAnswer) {
+	_ = monitor.useStream(ctx, endpoint, permit, func(socket net.Conn) bool { // A failed dial leaves answer nil.
+		if _, err := socket.Write(encoded); err != nil {
+			return false
+		}
+		received, err := frame.ReadSessionAnswer(socket)
+		if err == nil {
+			answer = received
+		}
+		return err == nil
+	})
 	return answer
 }

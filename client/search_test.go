@@ -220,7 +220,7 @@ func TestLossOfAHolder(t *testing.T) {
 		expectedDelay       time.Duration
 	}{
 		"killed process":                  {afterReset, true, true, evidence{missedAt: reset + 1}, actionResetRefused, queryInterval},
-		"firewall before one gateway":     {afterReset, true, true, evidence{witnessedAt: reset + time.Second}, actionWait, time.Minute},
+		"firewall before one gateway":     {afterReset, true, true, evidence{hearing: hearingReport{heardAt: reset + time.Second}}, actionWait, time.Minute},
 		"no witness":                      {afterReset, true, false, evidence{}, actionResetRefused, refusalTimeout},
 		"refusal after a silence":         {afterSleep, true, true, evidence{missedAt: reset + 1}, actionWait, time.Minute},
 		"crash, and a silent gateway":     {afterReset, false, false, evidence{isDead: true}, actionResetDead, shortSearchTimeout},
@@ -232,7 +232,7 @@ func TestLossOfAHolder(t *testing.T) {
 		for ; elapsed < time.Minute; elapsed += queryInterval {
 			now := reset + elapsed
 			if test.isRefused {
-				state.recordRefusal(now, now, false)
+				state.recordRefusal(now, now, refusalByKernel)
 			}
 			if actual = state.decideAction(now, test.evidence, &options); actual != actionWait {
 				break

@@ -27,12 +27,31 @@ func configureRetransmission(socket net.Conn, clientTimeout time.Duration) {
 	})
 }
 
-// countTimeouts returns the number of consecutive retransmissions or window probes of socket that have no answer.
-func countTimeouts(socket net.Conn) (count int) {
+// readTCPInfo returns zeros if socket is not the kernel's.
+func readTCPInfo(socket net.Conn) (info unix.TCPInfo) {
 	controlSocket(socket, func(descriptor uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.SOL_TCP, unix.TCP_INFO); err == nil {
-			count = int(info.Retransmits) + int(info.Probes)
+		if result, err := unix.GetsockoptTCPInfo(int(descriptor), unix.SOL_TCP, unix.TCP_INFO); err == nil {
+			info = *result
 		}
 	})
-	return count
+	return info
+}
+
+// countTimeouts returns the number of consecutive retransmissions or window probes of socket that have no answer.
+func countTimeouts(socket net.Conn) int {
+	info := readTCPInfo(socket)
+	return int(info.Retransmits) + int(info.Probes)
+}
+
+// getBackedOffTimeout returns the retransmission timeout of socket after minTimeoutCount consecutive retransmissions, and otherwise 0.
+func getBackedOffTimeout(socket net.Conn) time.Duration {
+	if info := readTCPInfo(socket); info.Retransmits >= minTimeoutCount {
+		return time.Duration(info.Rto) * time.Microsecond
+	}
+	return 0
+}
+
+// getRoundTrip returns the kernel's estimate for socket, or 0.
+func getRoundTrip(socket net.Conn) time.Duration {
+	return time.Duration(readTCPInfo(socket).Rtt) * time.Microsecond
 }

@@ -44,7 +44,7 @@ func TestOutageCausesFewTCPQueriesWhereDatagramsHavePassed(t *testing.T) {
 		const duration = time.Minute
 		_, network := startOutage(t, true)
 		time.Sleep(duration)
-		if count, limit := network.streamCount.Load(), int64(pollStreamBurst+witnessStreamBurst+brokerCallBurst+3*duration/streamInterval); count > limit {
+		if count, limit := network.streamCount.Load(), int64(29); count > limit {
 			t.Errorf("the client dialed %d TCP connections, expected at most %d", count, limit)
 		}
 		if count, least := network.datagramCount.Load(), int64((duration-silenceThreshold)/queryInterval); count < least {
@@ -150,18 +150,26 @@ func TestSessionContinuesAtOnceAfterSubscriptionsHaveFailed(t *testing.T) {
 	})
 }
 
-func TestTCPAnswerLiftsTheLimitOnceDatagramsHaveStopped(t *testing.T) {
+func TestPromptTCPAnswerLiftsTheLimitOnceDatagramsHaveStopped(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		budget := newStreamBudget(false)
-		budget.recordAnswer(transportDatagram)
-		for range witnessStreamBurst {
-			budget.allowWitnessQuery()
+		pacer := Options{}.withDefaults().pacer
+		budget := pacer.getBudget(testIncarnation)
+		allowsStream := func() bool {
+			_, ok := budget.allowStream(bucketWitnessStreams, false)
+			return ok
 		}
-		if budget.recordAnswer(transportStream); budget.allowWitnessQuery() {
+		pacer.recordAnswer(transportDatagram, readClock())
+		for range witnessStreamBurst {
+			allowsStream()
+		}
+		if pacer.recordAnswer(transportStream, readClock()); allowsStream() {
 			t.Error("a TCP answer right after a datagram's has lifted the limit")
 		}
 		time.Sleep(attemptTimeout)
-		if budget.recordAnswer(transportStream); !budget.allowWitnessQuery() {
+		if pacer.recordAnswer(transportStream, readClock()-queryTimeout); allowsStream() {
+			t.Errorf("a TCP answer that took %s has lifted the limit", queryTimeout)
+		}
+		if pacer.recordAnswer(transportStream, readClock()); !allowsStream() {
 			t.Errorf("a TCP answer %s after the last datagram's has kept the limit", attemptTimeout)
 		}
 	})
@@ -173,7 +181,7 @@ func TestRouteChangeStartsAPollDuringAnAttempt(t *testing.T) {
 	c := &connection{session: &Conn{reattachment: reattachment{cancel: func() {}}}}
 	watch := &watch{sessions: map[*connection]*silence{c: {cause: causeRouteChange, addedAt: now, canReattach: true}}}
 	for delay, expected := range map[time.Duration]bool{0: true, queryInterval: false} {
-		if isDue, _, _ := (&monitor{}).planPoll(watch, now+delay); isDue != expected {
+		if isDue := (&monitor{}).planPoll(watch, now+delay).isDue; isDue != expected {
 			t.Errorf("%s after the change, isDue is %t, expected %t", delay, isDue, expected)
 		}
 	}

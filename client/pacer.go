@@ -1,0 +1,194 @@
+package client
+
+import (
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// An answer's latency counts up to maxLatency, and decays to zero within latencyDecayFactor times its value.
+	maxLatency         = 4 * time.Second
+	latencyDecayFactor = 4
+	// From a timeout of congestionTimeout on, the network counts as congested.
+	congestionTimeout = time.Second
+
+	// After witnessBurst witnesses, a further one is asked in each pollInterval.
+	witnessBurst = 8
+	// After its burst, each kind of TCP query may stay without a prompt result once in streamInterval.
+	streamInterval     = 2 * attemptTimeout
+	pollStreamBurst    = 2
+	witnessStreamBurst = 4
+	brokerCallBurst    = 1
+	// singleSYNTimeout ends a dial before the kernel repeats its SYN.
+	singleSYNTimeout = time.Second - timerSlack
+	// budgetLifetime is the time after which every bucket of an unused budget is full.
+	budgetLifetime = witnessStreamBurst * streamInterval
+)
+
+// pacer is a Client's congestion control (journal/client-congestion-control.md). Every loop that repeats a query or a
+// handshake takes its interval and its budget from here, so none sends more as answers get later. An outage yields
+// no late answer, and so stretches no interval. The pacer outlasts watches and dials, and is safe for concurrent use.
+type pacer struct {
+	// passesDatagrams is set from the answer to a datagram until a change of the route, a subscription's retry without
+	// an answer, or a prompt answer over TCP that follows datagramAnsweredAt by attemptTimeout.
+	passesDatagrams atomic.Bool
+
+	// mutex also guards the budgets. All times are values of readClock.
+	mutex sync.Mutex
+	// decayedAt is the time at which the latency of every answer has decayed to zero.
+	decayedAt          time.Duration
+	datagramAnsweredAt time.Duration
+	budgets            map[uint64]*queryBudget // by incarnation
+	brokerBackoff      brokerBackoff
+}
+
+// recordLatency takes the time that an answer or a TCP handshake has needed, or 0 if that is unknown.
+func (pacer *pacer) recordLatency(latency time.Duration) {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	pacer.decayedAt = max(pacer.decayedAt, readClock()+latencyDecayFactor*min(latency, maxLatency))
+}
+
+// getTimeout returns the time within which an answer is expected: twice the highest recent latency.
+func (pacer *pacer) getTimeout() time.Duration {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	return 2 * max(pacer.decayedAt-readClock(), 0) / latencyDecayFactor
+}
+
+// recordAnswer takes the answer to a query that started at startedAt. A slow one over TCP may be the result of
+// retransmissions through an outage, so it shows neither the latency nor that UDP is blocked.
+func (pacer *pacer) recordAnswer(transport queryTransport, startedAt time.Duration) {
+	now := readClock()
+	if transport == transportDatagram {
+		pacer.recordLatency(now - startedAt)
+	} else if now-startedAt >= queryTimeout {
+		return
+	}
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	if transport == transportDatagram {
+		pacer.datagramAnsweredAt = now
+	}
+	pacer.passesDatagrams.Store(pacer.datagramAnsweredAt != 0 && now-pacer.datagramAnsweredAt < attemptTimeout)
+}
+
+// resetNetwork discards what is known of the previous network.
+func (pacer *pacer) resetNetwork() {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	pacer.passesDatagrams.Store(false)
+	pacer.decayedAt, pacer.datagramAnsweredAt, pacer.brokerBackoff = 0, 0, brokerBackoff{}
+	for _, budget := range pacer.budgets {
+		budget.polledAt, budget.buckets = 0, [bucketCount]time.Duration{}
+	}
+}
+
+// bucket names one of a budget's token buckets.
+type bucket uint8
+
+const (
+	bucketWitnesses bucket = iota
+	bucketPollStreams
+	bucketWitnessStreams
+	bucketBrokerCalls
+	bucketCount
+)
+
+var streamBursts = [bucketCount]int{bucketPollStreams: pollStreamBurst, bucketWitnessStreams: witnessStreamBurst, bucketBrokerCalls: brokerCallBurst}
+
+// queryBudget limits a Client's queries about one incarnation.
+type queryBudget struct {
+	*pacer
+	// usedAt is the time of the last request for the budget or a token. polledAt is 0, or that of the last query to the gateway itself.
+	usedAt, polledAt time.Duration
+	// buckets has the time at which each is full, and slowDialEndsAt that from which its next dial may repeat its SYN.
+	buckets, slowDialEndsAt [bucketCount]time.Duration
+}
+
+func (pacer *pacer) getBudget(incarnation uint64) *queryBudget {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	now := readClock()
+	maps.DeleteFunc(pacer.budgets, func(_ uint64, budget *queryBudget) bool { return now-budget.usedAt >= budgetLifetime })
+	if pacer.budgets[incarnation] == nil {
+		pacer.budgets[incarnation] = &queryBudget{pacer: pacer}
+	}
+	pacer.budgets[incarnation].usedAt = now
+	return pacer.budgets[incarnation]
+}
+
+// allowPoll separates the queries to the gateway itself by minInterval, and by the timeout if that exceeds queryInterval.
+func (budget *queryBudget) allowPoll(minInterval time.Duration) bool {
+	interval, now := max(minInterval, budget.getTimeout()), readClock()
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	if interval > queryInterval && budget.polledAt != 0 && now-budget.polledAt < interval {
+		return false
+	}
+	budget.usedAt, budget.polledAt = now, now
+	return true
+}
+
+// takeTokens returns the number of tokens that it has taken, which is at most count.
+func (budget *queryBudget) takeTokens(name bucket, count, burst int, interval time.Duration) int {
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	now, capacity := readClock(), time.Duration(burst)*interval
+	spent := min(max(budget.buckets[name]-now, 0), capacity)
+	count = min(count, int((capacity-spent)/interval))
+	budget.usedAt, budget.buckets[name] = now, now+spent+time.Duration(count)*interval
+	return count
+}
+
+// allowWitnesses returns how many of count witnesses may be asked.
+func (budget *queryBudget) allowWitnesses(count, burst int) int {
+	if budget.getTimeout() >= congestionTimeout {
+		count = min(count, 1)
+	}
+	return budget.takeTokens(bucketWitnesses, count, burst, pollInterval)
+}
+
+// streamPermit allows one TCP query.
+type streamPermit struct {
+	// budget is nil unless the query has taken a token from its bucket.
+	budget      *queryBudget
+	bucket      bucket
+	dialTimeout time.Duration
+}
+
+// unlimitedStream is for the queries whose number something else limits.
+var unlimitedStream = streamPermit{dialTimeout: attemptTimeout}
+
+// allowStream reports whether a TCP query may start. It costs six packets, and behind a proxy one of its slots. Without
+// a token, only a network that may block UDP allows it, since its SYN then takes the place of a datagram.
+func (budget *queryBudget) allowStream(name bucket, isProxied bool) (permit streamPermit, ok bool) {
+	timeout, passesDatagrams := budget.getTimeout(), budget.passesDatagrams.Load() && !isProxied
+	switch {
+	case passesDatagrams && timeout >= congestionTimeout:
+		return streamPermit{}, false
+	case budget.takeTokens(name, 1, streamBursts[name], streamInterval) > 0:
+		permit = streamPermit{budget: budget, bucket: name}
+	case passesDatagrams || isProxied || name == bucketBrokerCalls:
+		return streamPermit{}, false
+	}
+	// One dial at a time waits for a slow network. The SYNs that the kernel would repeat for the others are outside every budget.
+	permit.dialTimeout = max(singleSYNTimeout, timeout)
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	if now := readClock(); isProxied || now >= budget.slowDialEndsAt[name] {
+		permit.dialTimeout, budget.slowDialEndsAt[name] = max(attemptTimeout, timeout), now+attemptTimeout
+	}
+	return permit, true
+}
+
+// refundToken follows a query that has shown no congestion and holds no slot of a proxy.
+func (permit streamPermit) refundToken() {
+	if budget := permit.budget; budget != nil {
+		budget.mutex.Lock()
+		defer budget.mutex.Unlock()
+		budget.buckets[permit.bucket] -= streamInterval
+	}
+}
