@@ -82,15 +82,16 @@ func resolveDestination(state *directory.State, caller directory.Caller, request
 	}
 	resolved := destination{port: request.Port}
 	if name, isService := strings.CutPrefix(request.Target, directory.ServicePrefix); isService {
+		name, backend, hasBackend := strings.Cut(name, "/") // service/NAME/VM selects one backend.
 		service, err := state.ResolveService(tenant, name)
 		if err != nil {
 			return destination{}, newMiss(err)
 		}
 		resolved.service, resolved.port = name, cmp.Or(request.Port, service.Port)
 		// A rule for the service allows all its backends. Without one, the token reaches those that it could connect to itself.
-		denial := caller.Authorize(request.Target, resolved.port)
+		denial := caller.Authorize(directory.ServicePrefix+name, resolved.port)
 		for _, index := range random.Perm(len(service.Backends)) {
-			if vm := state.GetBackend(service, service.Backends[index]); vm != nil && (denial == nil || caller.Authorize(vm.Name, resolved.port) == nil) {
+			if vm := state.GetBackend(service, service.Backends[index]); vm != nil && (!hasBackend || vm.Name == backend) && (denial == nil || caller.Authorize(vm.Name, resolved.port) == nil) {
 				resolved.vms = append(resolved.vms, vm)
 			}
 		}
@@ -151,10 +152,12 @@ func planOffers(state *directory.State, target destination, caller directory.Cal
 	}
 	candidates = removeDegraded(candidates)
 	var offers []plannedOffer
+	principal := state.DescribePrincipal(caller)
 	for _, gateway := range selectGateways(candidates, findTargetZone(state, target, candidates), random) {
 		ticket := &ovgatev1.Ticket{
 			Id: random.Uint64(), Incarnation: gateway.Record.Registration.Incarnation, ExpiresUptimeMs: gateway.computeTicketExpiry(now),
 			Tenant: target.vms[0].Tenant, TenantId: target.tenantID, User: caller.User, Token: caller.Name, Port: target.port, Service: target.service,
+			Principal: principal,
 		}
 		for _, vm := range target.vms {
 			if len(ticket.Targets) < maxTargetCount && gateway.hearsHosts(vm.Location) {

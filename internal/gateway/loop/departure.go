@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// prepareTimeout bounds the wait for the client's Ready frame.
+	// prepareTimeout bounds the wait for the client's Ready frame, from the last progress that prepareWait has seen.
 	prepareTimeout = 2 * time.Second
 	// unreadyExtension adds to that after an Unready frame. The client gives up its handshake within the sum.
 	unreadyExtension = 2 * time.Second
@@ -56,10 +56,13 @@ const (
 type transit struct {
 	phase transitPhase
 	peer  model.IncarnationID
+	// description is that of peer at the start, since peer may have a verdict at the commit. It is nil if local is set.
+	description *ovgatev1.Redirect
 	// local is nil unless the client's socket moves too.
 	local LocalSuccessor
 	// deadline ends the wait for the client in phasePreparing and phaseLeaving.
 	deadline time.Duration
+	wait     prepareWait
 	// isUnready is set by the client's Unready frame. Only a client that does not answer is moved without Ready.
 	isUnready bool
 	// client is the session's leg in phaseFrozen, where a closed one takes its place.
@@ -126,8 +129,13 @@ func (s *relay) canTransfer() bool {
 }
 
 func (s *relay) prepareTransfer(successor model.IncarnationID) {
-	all := s.loop.transfers
-	s.transit = &transit{peer: successor, deadline: s.loop.now + prepareTimeout}
+	redirect := s.loop.transfers.DescribeGateway(successor)
+	now := s.loop.now
+	s.transit = &transit{peer: successor, description: redirect, deadline: now + prepareTimeout, wait: prepareWait{startedAt: now, deliveredAt: now}}
+	if redirect.Gateway == "" {
+		s.cancelTransfer() // The successor has ended since its selection.
+		return
+	}
 	if s.holding != nil && s.holding.retryDelay > 0 {
 		// The last successor may have lacked the memory. The client's Release frame precedes its Ready frame.
 		s.machine.ReturnUnusedWindows(s.loop.now)
@@ -136,10 +144,9 @@ func (s *relay) prepareTransfer(successor model.IncarnationID) {
 		s.OnClientReady(successor)
 		return
 	}
-	redirect := all.DescribeGateway(successor)
 	redirect.Term = uint32(model.FirstTerm) + s.getTransferCount() + 1
 	s.sendRedirect(frame.TypePrepare, redirect)
-	s.ScheduleTimer(s.transit.deadline)
+	s.ScheduleTimer(now + prepareSampleInterval)
 }
 
 func (s *relay) getTransferCount() uint32 {
@@ -162,7 +169,7 @@ func (s *relay) OnClientReady(successor model.IncarnationID) {
 		s.loop.transfers.ready = append(s.loop.transfers.ready, s)
 		// A client that has no connection, or does not acknowledge the frame, says nothing about the load.
 		if info, err := unix.GetsockoptTCPInfo(s.client.Descriptor(), unix.SOL_TCP, unix.TCP_INFO); err == nil && info.Retransmits == 0 {
-			s.loop.transfers.ReportHandshake(s.loop.now - (t.deadline - prepareTimeout) - prepareRoundTripCount*time.Duration(info.Min_rtt)*time.Microsecond)
+			s.loop.transfers.ReportHandshake(s.loop.now - t.wait.deliveredAt - prepareRoundTripCount*time.Duration(info.Min_rtt)*time.Microsecond)
 		}
 	}
 }
@@ -176,18 +183,11 @@ func (s *relay) OnClientUnready() {
 // runTransitTimer ends the waits for the client.
 func (s *relay) runTransitTimer() {
 	switch t := s.transit; {
-	case t.phase != phasePreparing && t.phase != phaseLeaving:
+	case t.phase == phasePreparing:
+		s.checkPreparation()
+	case t.phase != phaseLeaving:
 	case s.loop.now < t.deadline:
 		s.ScheduleTimer(t.deadline)
-	case t.phase == phasePreparing && !t.isUnready:
-		s.OnClientReady(t.peer)
-	case t.phase == phasePreparing && s.loop.now < t.deadline+unreadyExtension:
-		s.ScheduleTimer(t.deadline + unreadyExtension)
-	case t.phase == phasePreparing:
-		if s.canTransfer() {
-			s.loop.transfers.holdSession(s).delayRetry(s.loop.now)
-		}
-		s.cancelTransfer()
 	default:
 		s.client.Close()
 		s.finishLeaving()
@@ -229,6 +229,7 @@ func (s *relay) freezeLegs() {
 	t.client, s.client = s.client, s.loop.clientGroup.NewClosed(s)
 	if s.guest != nil {
 		s.guest.suspendOutput()
+		all.announceTransfer(s.guest.route, h.key, t.peer, term)
 	}
 	all.frozenSize += t.snapshotSize
 	if message := (&ovgatev1.TransferMessage{Key: h.key.Encode(), Body: &ovgatev1.TransferMessage_Store{Store: store}}); t.local == nil {
@@ -258,6 +259,7 @@ func (s *relay) exportIdentity() *ovgatev1.SessionSnapshot {
 	}
 	snapshot := &ovgatev1.SessionSnapshot{
 		Tenant: request.Tenant, User: request.User, Service: request.Service, Token: request.Token, AllowsFailover: request.AllowsFailover,
+		Principal:      request.Principal,
 		MigrationCount: s.migrationCount,
 		Target:         &ovgatev1.Target{Name: target.Name, Vni: uint32(target.VNI), Address: target.Address.String(), Location: wire.EncodeLocation(target.Location)},
 	}
@@ -345,7 +347,7 @@ func (s *relay) leaveGateway() {
 	h.releaseLeg()
 	s.machine.Vacate()
 	s.releaseSubscriber()
-	s.sendRedirect(frame.TypeRedirect, loop.transfers.recordSuccessor(h))
+	s.sendRedirect(frame.TypeRedirect, loop.transfers.recordSuccessor(h, t.description))
 	s.ScheduleTimer(t.deadline)
 	loop.transfers.ReportTransfer(TransferCommitted, t.peer, s.summary, nil)
 }

@@ -47,7 +47,7 @@ type Gateway interface {
 	AdmitPublicSession(request *loop.Request) bool
 	// StartPublicSession takes over descriptor, and reports whether an event loop has it.
 	StartPublicSession(request loop.Request, descriptor int) bool
-	ReleasePublicSession(tenant string)
+	ReleasePublicSession(request *loop.Request)
 	CheckHealth(request loop.Request)
 	CountRefusal(reason string)
 	CountSYNFlood()
@@ -94,6 +94,8 @@ type Server struct {
 	tasks chan func()
 	// isSuspended is set while another process has the listeners.
 	isSuspended atomic.Bool
+	// namedClientCount counts each connection to the shared port until it is closed or admitted.
+	namedClientCount atomic.Int64
 
 	// These belong to Run.
 	listeners *listenerSet
