@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/gateway/tcp"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 	"github.com/ovgate/ovgate/internal/protocol/stream"
 )
@@ -37,6 +36,8 @@ type streams struct {
 	// output holds the guest's bytes while the client has no credit or the owner admits none. If the
 	// session can reattach, it also holds them from then until the client confirms them.
 	output stream.Sender
+	// windowStepAt is the time of the last step of reopenGuestWindow.
+	windowStepAt time.Duration
 	// outputReservation is the part of the account that covers the queue of the client leg, and the unconfirmed bytes.
 	outputReservation int32
 	// withheldWindow is the part of the guest's window that covers the rest of those.
@@ -199,7 +200,8 @@ func (s *streams) countDiscarded(count int, now time.Duration) {
 }
 
 func (s *streams) returnGuestWindow(count int, now time.Duration) {
-	if increment := s.consumeWindow(&s.ToClient.Window, count, tcp.MaxWindow, now); increment > 0 {
+	if increment := s.consumeWindow(&s.ToClient.Window, count, maxGuestWindow, now); increment > 0 {
+		increment -= s.removeWindowSteps(increment)
 		s.withheldWindow += int32(increment)
 		s.grantGuestWindow(now)
 	}

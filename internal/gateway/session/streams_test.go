@@ -158,7 +158,7 @@ func TestNothingIsHeldThatTheClientCanTake(t *testing.T) {
 }
 
 func TestIdleSessionsReturnTheirGrowthUnderPressure(t *testing.T) {
-	for growthBudget, expected := range map[int64]int64{64 << 20: 0, 1 << 30: frame.MaxWindow + tcp.MaxWindow - 2*frame.InitialCredit} {
+	for growthBudget, expected := range map[int64]int64{64 << 20: 0, 1 << 30: frame.MaxWindow + maxGuestWindow - 2*frame.InitialCredit} {
 		limits := newLimits(growthBudget)
 		x := openTransfer(limits.GetAccount("tenant"))
 		x.growWindows()

@@ -11,6 +11,9 @@ const InitialWindow = 64 << 10
 // MaxWindow is the largest receive window that an owner grants.
 const MaxWindow = 1 << 20
 
+// WindowUnit is the granularity of the receive window that a guest sees.
+const WindowUnit = 1 << receiveWindowScale
+
 // MaxRetransmissionTimeout bounds the wait after a path recovers without notice.
 const MaxRetransmissionTimeout = 500 * time.Millisecond
 

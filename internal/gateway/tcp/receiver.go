@@ -104,9 +104,12 @@ func (c *Conn) openWindow(limit int) int {
 		return increment
 	}
 	r.isAckDue = true
-	if remaining < c.send.mss {
+	switch {
+	case int32(r.getWindow()) < c.send.mss:
+		// Linux fills a window below one segment only when its probe timer expires, and each ACK would restart that.
+	case remaining < c.send.mss:
 		r.repeatAck(windowUpdateRepeatCount)
-	} else if remaining < smallWindow {
+	case remaining < smallWindow:
 		r.repeatAck(longRepeatCount)
 	}
 	return increment

@@ -1,0 +1,58 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/gateway/tcp"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
+)
+
+// blockGuest lets the guest fill each window for duration while the client takes nothing, and returns its longest wait.
+func (x *transfer) blockGuest(duration time.Duration) (maxWait time.Duration) {
+	x.isBlocked = true
+	for sentAt, end := x.now, x.now+duration; x.now < end; x.now += time.Second {
+		if x.OnTimer(x.now); x.downloadWindow > 0 {
+			x.sendFromGuest(make([]byte, x.downloadWindow))
+			sentAt = x.now
+		}
+		maxWait = max(maxWait, x.now-sentAt)
+	}
+	x.isBlocked = false
+	return maxWait
+}
+
+func TestBlockedGuestProgressesThroughEachOutage(t *testing.T) {
+	for _, hasGrown := range []bool{false, true} {
+		limits := newLimits(1 << 30)
+		x := openTransfer(limits.GetAccount("tenant"))
+		if x.OnClientCredit(frame.MaxWindow, x.now); hasGrown {
+			x.growWindows()
+		}
+		for outage := range 4 {
+			size := x.ToClient.Window.Size()
+			if wait := x.blockGuest(earlyWindowStepDuration - time.Minute); wait > earlyWindowStepInterval {
+				t.Fatalf("outage %d: the guest waited %s at first, expected at most %s", outage, wait, earlyWindowStepInterval)
+			}
+			if wait := x.blockGuest(12 * time.Hour); wait > windowStepInterval {
+				t.Fatalf("outage %d: the guest waited %s, expected at most %s", outage, wait, windowStepInterval)
+			}
+			if newSize := x.ToClient.Window.Size(); x.state != Open || newSize > min(size+windowStepReserve, tcp.MaxWindow) || limits.reserved.Load() != int64(x.countReservedBytes()) {
+				t.Fatalf("outage %d: the window grew from %d to %d bytes in state %s, with %d reserved", outage, size, newSize, stateNames[x.state], limits.reserved.Load())
+			}
+			x.Flush(x.now)
+			x.queuedSize = 0
+		}
+	}
+}
+
+func TestWindowStepsNeedABlockedGuestAndMemory(t *testing.T) {
+	idle, unfunded := openTransfer(newLimits(1<<30).GetAccount("tenant")), openTransfer(newLimits(0).GetAccount("tenant"))
+	idle.advanceTime(time.Minute)
+	unfunded.blockGuest(time.Minute)
+	for _, x := range []*transfer{idle, unfunded} {
+		if size := x.ToClient.Window.Size(); size != tcp.InitialWindow {
+			t.Errorf("the window has %d bytes, expected %d", size, tcp.InitialWindow)
+		}
+	}
+}
