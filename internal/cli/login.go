@@ -14,7 +14,6 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/cli/sshconfig"
 	"github.com/ovgate/ovgate/internal/cli/sso"
 	"github.com/ovgate/ovgate/internal/util/atomicfile"
 	"github.com/ovgate/ovgate/internal/util/sizelimit"
@@ -42,11 +41,11 @@ file with the cluster's CA and all its brokers. Without --broker, the brokers an
 existing file are used. A file that is replaced is kept as FILE.bak.
 
 Single sign-on opens a browser. Its token lasts an hour, and later commands renew it. The first
-login trusts the broker's CA, unless --ca-pin or --ca-file names it.
+login needs --ca-pin or --ca-file, or else your confirmation of the broker's pin on a terminal.
 
 A token names the cluster's CA, which the broker proves before the token is sent. Only a token
 of version 0.1.0 needs --ca-file.`,
-		Example: `  ovgate login --broker https://ovgate.example.com:7443 --tenant acme
+		Example: `  ovgate login --broker https://ovgate.example.com:7443 --tenant acme --ca-pin PIN
   ovgate login --broker https://ovgate.example.com:7443 --token-stdin < token.txt
   pbpaste | ovgate login --token-stdin`,
 		Args: cobra.NoArgs,
@@ -134,9 +133,6 @@ func (app *application) runLogin(ctx context.Context, options loginOptions) erro
 		return err
 	}
 	if err := sso.GetFile(path).Replace(ctx, login); err != nil {
-		return err
-	}
-	if err := sshconfig.RemoveControlSockets(getSSHHome(), app.getSSHScope().ConfigPath); err != nil {
 		return err
 	}
 	return app.printResult(identity.Token, "logged in with %s; wrote %s", describeToken(identity.Token), path)

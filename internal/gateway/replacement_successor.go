@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/daemon"
@@ -35,6 +36,8 @@ type predecessor struct {
 	closeDescriptors func()
 	// standbyDeadline bounds the registration and the checks that follow it.
 	standbyDeadline time.Time
+	// queries limits the requests of checkStandby.
+	queries rate.Sometimes
 }
 
 // getIncarnation returns zero for nil.
@@ -96,7 +99,7 @@ func (p *process) inheritService() error {
 	offer, settings, s := message.GetOffer(), p.config.Public, &p.service
 	p.pendingPredecessor = &predecessor{
 		channel: channel, offer: offer, descriptors: descriptors, closeDescriptors: sync.OnceFunc(func() { handover.CloseAll(descriptors) }),
-		standbyDeadline: time.Now().Add(standbyTimeout),
+		standbyDeadline: time.Now().Add(standbyTimeout), queries: rate.Sometimes{Interval: capacityInterval},
 	}
 	switch {
 	case err != nil:
@@ -125,6 +128,8 @@ func (inc *incarnation) replacePredecessor(ctx, drainContext context.Context, li
 	previous := inc.predecessor
 	previous.closeDescriptors()
 	defer inc.expectedIDs.Store(nil)
+	inc.mesh.SetSibling(previous.getIncarnation())
+	defer inc.mesh.SetSibling(0)
 	context.AfterFunc(ctx, func() { previous.channel.Close() })
 	attemptContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -186,8 +191,11 @@ func (inc *incarnation) checkStandby() error {
 	if !inc.mesh.IsHeard(inc.mesh.GetPeer(inc.predecessor.getIncarnation())) {
 		return errors.New("it does not hear the running process")
 	}
-	for _, name := range inc.predecessor.offer.AnsweringHosts {
-		if !inc.isHostAnswering(name) {
+	previous := inc.predecessor
+	for _, name := range previous.offer.AnsweringHosts {
+		// The host may have stopped since the offer.
+		if inc.mesh.GetHost(name) != nil && !inc.isHostAnswering(name) && !inc.planner.isHostSilentAt(previous.getIncarnation(), name) {
+			previous.queries.Do(func() { inc.queryCapacity(previous.getIncarnation()) })
 			return fmt.Errorf("host %s does not answer on %s and the next %d UDP ports; a firewall must pass them", name, inc.registration.Endpoint, len(inc.loops))
 		}
 	}
@@ -197,8 +205,15 @@ func (inc *incarnation) checkStandby() error {
 	return cmp.Or(inc.checkPublicAuthority(), inc.public.CheckStandby())
 }
 
+func (inc *incarnation) hasValidCertificate() bool {
+	return inc.public != nil && len(inc.public.ListWildcardDomains()) > 0
+}
+
 // requestListeners waits until the incarnation can serve, and then fills listeners.
 func (inc *incarnation) requestListeners(ctx context.Context, listeners public.Listeners) error {
+	if file := inc.config.Public.CertificateFile; file != "" && inc.predecessor.offer.HasValidCertificate && !inc.hasValidCertificate() {
+		return fmt.Errorf("public-cert-file %s is not valid at the present time, and the running process has a valid certificate", file)
+	}
 	channel := inc.predecessor.channel
 	ctx, cancel := context.WithDeadline(ctx, inc.predecessor.standbyDeadline)
 	defer cancel()
