@@ -2,6 +2,8 @@
 
 After `token delete`, the user's shells stayed open, and OpenSSH's `ControlMaster` opened new ones inside them. The documented remedy listed sessions by user name, which for an operator matched every tenant's user of that name.
 
+[revocation-predicates.md](revocation-predicates.md) extends this to users, sessions and tenants, and adds the gateways' confirmation.
+
 ## Options
 
 | Option | Verdict |
