@@ -159,8 +159,9 @@ func (reader *recordReader) requestMissing(ctx context.Context) (isStalled bool,
 	// The queries that have been sent are awaited after this ends.
 	sendContext, stopSending := context.WithCancel(ctx)
 	defer stopSending()
-	for index, count := 0, 0; sendContext.Err() == nil; index += count {
-		if index, count = reader.assembly.FindMissing(index, burstAnswerCount); count == 0 {
+	for nextIndex := 0; sendContext.Err() == nil; {
+		index, count := reader.assembly.FindMissing(nextIndex, burstAnswerCount)
+		if nextIndex = index + count; count == 0 {
 			pending.Wait()
 			return sendContext.Err() != nil, nil
 		}

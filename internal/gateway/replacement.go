@@ -148,6 +148,9 @@ func (inc *incarnation) runReplacements(ctx, drainContext context.Context, liste
 		serveQueries()
 	} else if inc.replacementErr = inc.replacePredecessor(ctx, drainContext, listeners, serveQueries); inc.replacementErr != nil {
 		listeners.closeClientPort()
+		if inc.public != nil {
+			inc.public.Suspend(ctx) // It would refuse the clients that the predecessor accepts again.
+		}
 		inc.service.closeListeners()
 		inc.service.drain()
 		if count := inc.gate.getStatus().sessionCount; count > 0 && inc.options.OnReplacementFailed != nil {
