@@ -2,7 +2,7 @@
 
 A dozen bugs had one form. `user revoke`, `session delete`, a suspension and `tenant delete` each searched for their targets: in the store, in the gateways' listings, or in a sample of the present state. Each search missed something, and one found another tenant's sessions. Success was inferred from the age of the gateways' reports.
 
-Now each of them commits a record that says which sessions end. It has the retention of [a token's revocation](token-revocation.md). Every gateway compares it with its open sessions, with each arrival and with each failover. No option below but the chosen ones was built, so they have arguments and no numbers.
+Now each of them commits a record that says which sessions end. It has the retention of [a token's revocation](token-revocation.md). Every gateway compares it with its open sessions, with each arrival and with each failover. The options below that have no numbers were not built.
 
 ## What a session carries
 
@@ -35,7 +35,14 @@ The answer says whether the record has selected a session, which is all that `no
 
 ## Finding the sessions in a gateway
 
-The gate had a count for each token, so that a revocation without sessions cost no visit of the event loops. Counts cannot answer a predicate with a time. A visit in every round of the record's retention would let a tenant load all loops at will. So the gate keeps each counted session's token and `Principal` under its ID, and makes one pass over them for any number of new revocations.
+The gate had a count for each token, so that a revocation without sessions cost no visit of the event loops. Counts cannot answer a predicate with a time. A tenant's admin can revoke 100 times a second, and the gate's mutex serves all tenants. These are single runs of `BenchmarkRevocationOfAUserWithoutSessions`, with 58,000 sessions on three busy cores:
+
+| Option | Time under the mutex for one revocation |
+| --- | --- |
+| The gate keeps each session's token and `Principal`, and makes one pass over all for any number of new revocations | 35 to 38 ms. The guess was 6 ms, and the confirmation needs a pass for each command. |
+| **It also indexes the sessions by token, user and tenant** | 0.5 µs. Chosen. |
+
+The index takes 290 bytes for each session with 100 users, and 795 if each session has a user and a token of its own. A revocation that selects all 58,000 took 44 and 62 ms.
 
 ## Bounds
 

@@ -246,7 +246,7 @@ func (g *gate) useTicket(ticket *ovgatev1.Ticket, uptime time.Duration) error {
 func (g *gate) authorize(request *loop.Request) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if err := g.revocations.checkSession(request.Tenant, request.ID, request.Token, request.Principal); err != nil {
+	if err := g.revocations.checkSession(request); err != nil {
 		return err
 	}
 	return g.tenants.CheckActive(request.Tenant)
@@ -303,7 +303,7 @@ func (g *gate) removeSession(tenant string, id uint64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.countSessionsLocked(tenant, -1)
-	g.revocations.removeSession(tenant, id)
+	g.revocations.removeSession(id)
 }
 
 func (g *gate) countSessionsLocked(tenant string, delta int) {

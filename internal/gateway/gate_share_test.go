@@ -68,7 +68,7 @@ func TestSmallTenantsUseAllCapacity(t *testing.T) {
 	const capacity, tenantCount = 3000, 1000
 	g := newReadyGate(capacity)
 	for index := range capacity - 1 {
-		if err := g.admitRequest(&loop.Request{Tenant: fmt.Sprint(index % tenantCount)}, originNew); err != nil {
+		if err := g.admitRequest(&loop.Request{ID: uint64(index), Tenant: fmt.Sprint(index % tenantCount)}, originNew); err != nil {
 			t.Fatalf("session %d: %v", index, err)
 		}
 	}
@@ -76,9 +76,9 @@ func TestSmallTenantsUseAllCapacity(t *testing.T) {
 		t.Errorf("the report has %d tenants, expected %d", count, maxLimitedTenantCount)
 	}
 	for index := range capacity - 1 {
-		g.releaseSession(fmt.Sprint(index%tenantCount), 0)
+		g.releaseSession(fmt.Sprint(index%tenantCount), uint64(index))
 	}
-	if len(g.tenantCounts)+len(g.revocations.sessions) != 0 {
+	if len(g.tenantCounts)+len(g.revocations.sessions)+len(g.revocations.sessionsBySelector) != 0 {
 		t.Errorf("the counts %v and %v outlive their sessions", g.tenantCounts, g.revocations.sessions)
 	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -42,30 +43,43 @@ type appliedRevocation struct {
 
 // countedSession is what a revocation compares of a session that the gate counts.
 type countedSession struct {
-	token     string
-	principal *ovgatev1.Principal
+	id            uint64
+	tenant, token string
+	principal     *ovgatev1.Principal
 	// count exceeds 1 while a ticket is presented twice, or a session returns before its departure has ended.
 	count int
 }
 
-type sessionKey struct {
-	tenant string
-	id     uint64
+func newCountedSession(request *loop.Request) *countedSession {
+	return &countedSession{id: request.ID, tenant: request.Tenant, token: request.Token, principal: request.Principal}
 }
 
-// revocationTable finds the counted sessions that a revocation selects, without a visit of the event loops. The gate's mutex guards it.
+// visitSelectors calls visit with each selector of the session, the most specific first.
+func (session *countedSession) visitSelectors(visit func(sessionSelector)) {
+	visit(sessionSelector{kind: selectToken, name: session.token})
+	visit(sessionSelector{kind: selectSession, name: session.tenant, value: session.id})
+	visit(sessionSelector{kind: selectSession, value: session.id})
+	for _, digest := range session.principal.GetUserDigests() {
+		visit(sessionSelector{kind: selectUser, name: session.tenant, value: digest})
+	}
+	visit(sessionSelector{kind: selectTenant, name: session.tenant})
+}
+
+// revocationTable finds the counted sessions that a revocation selects, and visits no other. The gate's mutex guards it.
 type revocationTable struct {
 	applied           map[sessionSelector]*appliedRevocation
 	lastRevokedUnixUs int64
-	sessions          map[sessionKey]countedSession
-	// revokedSessions has the elements of sessions that a revocation selects. It lacks some while hasNewRevocation is set.
-	revokedSessions  map[sessionKey]*appliedRevocation
-	hasNewRevocation bool
+	sessions          map[uint64]*countedSession // by ID
+	// sessionsBySelector indexes sessions by every kind but selectSession. It holds no empty set.
+	sessionsBySelector map[sessionSelector]map[*countedSession]struct{}
+	// revokedSessions has the elements of sessions that a revocation selects, with the one that states the cause.
+	revokedSessions map[*countedSession]*appliedRevocation
 }
 
 func newRevocationTable() revocationTable {
 	return revocationTable{
-		applied: map[sessionSelector]*appliedRevocation{}, sessions: map[sessionKey]countedSession{}, revokedSessions: map[sessionKey]*appliedRevocation{},
+		applied: map[sessionSelector]*appliedRevocation{}, sessions: map[uint64]*countedSession{},
+		sessionsBySelector: map[sessionSelector]map[*countedSession]struct{}{}, revokedSessions: map[*countedSession]*appliedRevocation{},
 	}
 }
 
@@ -101,74 +115,83 @@ func (table *revocationTable) addRevocation(selector sessionSelector, revokedUni
 		revocation = &appliedRevocation{}
 		table.applied[selector] = revocation
 	}
-	if revokedUnixUs > revocation.revokedUnixUs {
-		revocation.revokedUnixUs, revocation.cause, revocation.hasSelected, table.hasNewRevocation = revokedUnixUs, cause, false, true
-	}
 	revocation.uptime, revocation.isDelivered = uptime, false
-}
-
-// findRevocations returns the revocations that select a session. The first one states the cause.
-func (table *revocationTable) findRevocations(key sessionKey, token string, principal *ovgatev1.Principal) (found []*appliedRevocation) {
-	addSelector := func(selector sessionSelector) {
-		if revocation := table.applied[selector]; revocation != nil && (selector.kind == selectSession || principal.GetAuthorizedUnixUs() < revocation.revokedUnixUs) {
-			found = append(found, revocation)
+	if revokedUnixUs <= revocation.revokedUnixUs {
+		return
+	}
+	revocation.revokedUnixUs, revocation.cause, revocation.hasSelected = revokedUnixUs, cause, false
+	if session := table.sessions[selector.value]; session != nil && selector.kind == selectSession {
+		table.markSession(session)
+	}
+	for session := range table.sessionsBySelector[selector] {
+		if table.revokedSessions[session] == revocation {
+			revocation.hasSelected = true
+		} else {
+			table.markSession(session)
 		}
 	}
-	addSelector(sessionSelector{kind: selectToken, name: token})
-	addSelector(sessionSelector{kind: selectSession, name: key.tenant, value: key.id})
-	addSelector(sessionSelector{kind: selectSession, value: key.id})
-	for _, digest := range principal.GetUserDigests() {
-		addSelector(sessionSelector{kind: selectUser, name: key.tenant, value: digest})
-	}
-	addSelector(sessionSelector{kind: selectTenant, name: key.tenant})
-	return found
+}
+
+// visitRevocations calls visit with each revocation that selects session, and returns the one that states the cause, or nil.
+func (table *revocationTable) visitRevocations(session *countedSession, visit func(*appliedRevocation)) (first *appliedRevocation) {
+	session.visitSelectors(func(selector sessionSelector) {
+		if revocation := table.applied[selector]; revocation != nil && (selector.kind == selectSession || session.principal.GetAuthorizedUnixUs() < revocation.revokedUnixUs) {
+			first = cmp.Or(first, revocation)
+			visit(revocation)
+		}
+	})
+	return first
 }
 
 // checkSession fails for a session that a revocation selects.
-func (table *revocationTable) checkSession(tenant string, id uint64, token string, principal *ovgatev1.Principal) error {
-	if found := table.findRevocations(sessionKey{tenant, id}, token, principal); len(found) > 0 {
-		return found[0].cause
+func (table *revocationTable) checkSession(request *loop.Request) error {
+	if revocation := table.visitRevocations(newCountedSession(request), func(*appliedRevocation) {}); revocation != nil {
+		return revocation.cause
 	}
 	return nil
 }
 
+func (table *revocationTable) markSession(session *countedSession) {
+	if first := table.visitRevocations(session, func(revocation *appliedRevocation) { revocation.hasSelected = true }); first != nil {
+		table.revokedSessions[session] = first
+	}
+}
+
 func (table *revocationTable) addSession(request *loop.Request) {
-	key := sessionKey{request.Tenant, request.ID}
-	session := countedSession{token: request.Token, principal: request.Principal, count: table.sessions[key].count + 1}
-	table.sessions[key] = session
-	table.markSession(key, session)
+	if session := table.sessions[request.ID]; session != nil {
+		session.count++
+		return
+	}
+	session := newCountedSession(request)
+	table.sessions[session.id], session.count = session, 1
+	session.visitSelectors(func(selector sessionSelector) {
+		if selector.kind == selectSession {
+			return
+		}
+		if table.sessionsBySelector[selector] == nil {
+			table.sessionsBySelector[selector] = map[*countedSession]struct{}{}
+		}
+		table.sessionsBySelector[selector][session] = struct{}{}
+	})
+	table.markSession(session)
 }
 
-func (table *revocationTable) removeSession(tenant string, id uint64) {
-	key := sessionKey{tenant, id}
-	session := table.sessions[key]
+// removeSession follows addSession.
+func (table *revocationTable) removeSession(id uint64) {
+	session := table.sessions[id]
 	if session.count--; session.count > 0 {
-		table.sessions[key] = session
 		return
 	}
-	delete(table.sessions, key)
-	delete(table.revokedSessions, key)
-}
-
-func (table *revocationTable) markSession(key sessionKey, session countedSession) {
-	for _, revocation := range slices.Backward(table.findRevocations(key, session.token, session.principal)) {
-		revocation.hasSelected, table.revokedSessions[key] = true, revocation
-	}
-}
-
-// markSessions completes revokedSessions, with one pass for any number of new revocations.
-func (table *revocationTable) markSessions() {
-	if !table.hasNewRevocation {
-		return
-	}
-	table.hasNewRevocation = false
-	for key, session := range table.sessions {
-		table.markSession(key, session)
-	}
+	delete(table.sessions, id)
+	delete(table.revokedSessions, session)
+	session.visitSelectors(func(selector sessionSelector) {
+		if delete(table.sessionsBySelector[selector], session); len(table.sessionsBySelector[selector]) == 0 {
+			delete(table.sessionsBySelector, selector)
+		}
+	})
 }
 
 func (table *revocationTable) hasSelectedSession(record *ovgatev1.SessionRevocation) bool {
-	table.markSessions()
 	selectors, _ := listSelectors(record)
 	return slices.ContainsFunc(selectors, func(selector sessionSelector) bool {
 		return table.applied[selector] != nil && table.applied[selector].hasSelected
@@ -177,7 +200,6 @@ func (table *revocationTable) hasSelectedSession(record *ovgatev1.SessionRevocat
 
 // listCauses returns the distinct errors of checkSession for the counted sessions.
 func (table *revocationTable) listCauses() (causes []error) {
-	table.markSessions()
 	for _, revocation := range table.revokedSessions {
 		if !slices.Contains(causes, revocation.cause) {
 			causes = append(causes, revocation.cause)
@@ -186,8 +208,9 @@ func (table *revocationTable) listCauses() (causes []error) {
 	return causes
 }
 
-// expireRevocations follows listCauses. Every live gateway has the revocations from before deliveredUntil. One without sessions is
-// forgotten revocationRetention after its delivery, because that may be the verdict on a gateway that lacked it, whose sessions then fail over.
+// expireRevocations forgets a revocation without sessions revocationRetention after its delivery. Every live gateway has
+// those from before deliveredUntil. The retention starts only then, because the delivery may be the verdict on a
+// gateway that lacked the revocation, whose sessions then fail over.
 func (table *revocationTable) expireRevocations(deliveredUntil, uptime time.Duration) {
 	hasSession := map[*appliedRevocation]bool{}
 	for _, revocation := range table.revokedSessions {

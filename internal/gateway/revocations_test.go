@@ -117,3 +117,21 @@ func TestUserRevocationReportsASessionWithoutPrincipalOnce(t *testing.T) {
 		revocation.RevokedUnixUs++
 	}
 }
+
+// A tenant's admin can repeat this, and it holds the gate's mutex.
+func BenchmarkRevocationOfAUserWithoutSessions(b *testing.B) {
+	const sessionCount = 58000
+	g := newReadyGate(2 * sessionCount)
+	for id := range uint64(sessionCount) {
+		request := &loop.Request{ID: id, Tenant: "a", Token: "0123456789abcdef", Principal: &ovgatev1.Principal{UserDigests: []uint64{1, 2}}}
+		if err := g.admitRequest(request, originNew); err != nil {
+			b.Fatal(err)
+		}
+	}
+	for revocation := (&ovgatev1.SessionRevocation{Tenant: "a", UserDigests: []uint64{3}}); b.Loop(); {
+		revocation.RevokedUnixUs++
+		g.revokeSessions(revocation, 0)
+		g.hasSelectedSession(revocation)
+		g.listViolations(0, 0)
+	}
+}
