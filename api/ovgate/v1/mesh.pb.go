@@ -1921,6 +1921,11 @@ type DomainConnections struct {
 	// Package conntrack defines the encoding.
 	Connections []byte `protobuf:"bytes,2,opt,name=connections,proto3" json:"connections,omitempty"`
 	First       bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	// From a former host of a libvirt domain: the domain's run, and a nonzero request_id. The host that runs the VM
+	// confirms the part with a DomainConnections that has only that number, as receipt_id.
+	RunId     []byte `protobuf:"bytes,4,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	RequestId uint64 `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	ReceiptId uint64 `protobuf:"fixed64,6,opt,name=receipt_id,json=receiptId,proto3" json:"receipt_id,omitempty"`
 	// As in Transfer.
 	Fences        []byte `protobuf:"bytes,70,opt,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1976,6 +1981,27 @@ func (x *DomainConnections) GetFirst() bool {
 		return x.First
 	}
 	return false
+}
+
+func (x *DomainConnections) GetRunId() []byte {
+	if x != nil {
+		return x.RunId
+	}
+	return nil
+}
+
+func (x *DomainConnections) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *DomainConnections) GetReceiptId() uint64 {
+	if x != nil {
+		return x.ReceiptId
+	}
+	return 0
 }
 
 func (x *DomainConnections) GetFences() []byte {
@@ -3190,11 +3216,16 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x05grant\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\x05grant\"L\n" +
 	"\x0fAbandonedDomain\x12\x12\n" +
 	"\x04uuid\x18\x01 \x01(\tR\x04uuid\x12%\n" +
-	"\x0ereserved_epoch\x18\x02 \x01(\x04R\rreservedEpoch\"x\n" +
+	"\x0ereserved_epoch\x18\x02 \x01(\x04R\rreservedEpoch\"\xcd\x01\n" +
 	"\x11DomainConnections\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12 \n" +
 	"\vconnections\x18\x02 \x01(\fR\vconnections\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\bR\x05first\x12\x16\n" +
+	"\x05first\x18\x03 \x01(\bR\x05first\x12\x15\n" +
+	"\x06run_id\x18\x04 \x01(\fR\x05runId\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\x06R\trequestId\x12\x1d\n" +
+	"\n" +
+	"receipt_id\x18\x06 \x01(\x06R\treceiptId\x12\x16\n" +
 	"\x06fences\x18F \x01(\fR\x06fences\":\n" +
 	"\fGrantRequest\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x15\n" +
