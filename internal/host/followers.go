@@ -146,8 +146,8 @@ func (agent followerAgent) SendConnections(id model.VMID, destination model.Host
 	})
 }
 
-func (agent followerAgent) TakeSavedConnections(id model.VMID) []byte {
-	return agent.state.TakeConnections(id)
+func (agent followerAgent) GetSavedConnections(id model.VMID) []byte {
+	return agent.state.PeekConnections(id)
 }
 
 func (agent followerAgent) AddConnections(id model.VMID, connections []byte) error {

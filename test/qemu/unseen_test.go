@@ -116,6 +116,43 @@ func TestGatewayLossInAnUnseenMigration(t *testing.T) {
 	}
 }
 
+// TestGatewayLossBeforeSeveralMigrations checks promise P3 for connections that only a host before the previous one has.
+func TestGatewayLossBeforeSeveralMigrations(t *testing.T) {
+	t.Parallel()
+	s := startLibvirtScenario(t)
+	first := s.current
+	endProcess(t, first.agentPID, syscall.SIGTERM)
+	for _, pid := range s.gatewayPIDs {
+		killProcess(t, pid)
+	}
+	s.startGateways(t)
+	s.migrateDomain(t)
+	s.waitForOffer(t)
+	// The first machine serves as a third host.
+	first.startAgentAs(t, 2)
+	usedOffer := offerPattern.FindString(s.current.runVirsh(t, "dumpxml", domainName))
+	s.migrateDomain(t)
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if offerPattern.FindString(first.runVirsh(t, "dumpxml", domainName)) == usedOffer {
+			return fmt.Errorf("the agent on %s has not replaced the offer", first.address)
+		}
+		return nil
+	})
+	s.migrateDomain(t)
+	s.waitForOffer(t)
+	endProcess(t, first.agentPID, syscall.SIGTERM)
+	if count := s.countGatewayConnections(t); count != "1" {
+		t.Fatalf("the guest has %s connections from gateways, expected 1", count)
+	}
+	first.startAgent(t)
+	harness.WaitUntil(t, maxRepairDelay, func() error {
+		if count := s.countGatewayConnections(t); count != "0" {
+			return fmt.Errorf("the guest has %s connections from gateways that were killed", count)
+		}
+		return nil
+	})
+}
+
 // TestStaleCopyLeavesAnUnseenGuestAlone starts a leftover definition on a third host while the destination's agent is down.
 func TestStaleCopyLeavesAnUnseenGuestAlone(t *testing.T) {
 	t.Parallel()

@@ -6,23 +6,25 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
-// watchDeparture asks the other nodes for the VM of ended. The result ends once they no longer have this host as its owner.
-// Until then it tells the directory, since the guest may end and start again on a destination whose agent is down.
+// watchDeparture asks the other nodes for the VM of ended. The result ends once another host owns it and has its connections.
+// While this host is the owner it tells the directory, since the guest may end and start again on a destination whose agent is down.
 func (d *domain) watchDeparture(ended exit) (unclaimed context.Context, stop context.CancelFunc) {
 	manager := d.manager
 	// The agent's exit is no claim.
 	unclaimed, stop = context.WithCancel(context.WithoutCancel(manager.ctx))
 	manager.goroutines.Go(func() {
+		delivery := newConnectionDelivery(&manager.unconfirmed, ended, slices.Concat(manager.Agent.GetSavedConnections(ended.vm), ended.connections))
+		defer delivery.cancelRequests()
 		for isFirst := true; wait.Sleep(manager.ctx, ended.getWatchInterval()) && unclaimed.Err() == nil; isFirst = false {
 			known, err := manager.Agent.FindLocation(manager.ctx, ended.vm)
 			if err == nil && known.GetOwner() != manager.Agent.Host().Name {
-				// Otherwise both agents have run during the migration, and the destination has the connections.
-				if !isFirst || ended.connections == nil || ended.record.Destination == nil {
-					manager.sendFinalConnections(ended, known)
+				// If both agents have run during the migration, the destination has the connections.
+				wasHandedOver := isFirst && ended.connections != nil && ended.record.Destination != nil
+				if !wasHandedOver && time.Since(ended.time) < deliveryTimeout && !manager.deliverConnections(delivery, known.Host) {
+					continue
 				}
 				stop()
 				d.signal.Notify()
@@ -43,11 +45,4 @@ func (ended exit) getWatchInterval() time.Duration {
 		return minReportDelay
 	}
 	return maxReportDelay
-}
-
-// sendFinalConnections lets the VM's new host reset the connections of a gateway that has died.
-func (manager *Manager) sendFinalConnections(ended exit, known model.Location) {
-	if known.Host.Endpoint.IsValid() {
-		manager.Agent.SendConnections(ended.vm, known.Host, slices.Concat(manager.Agent.TakeSavedConnections(ended.vm), ended.connections))
-	}
 }

@@ -161,6 +161,8 @@ func (manager *Manager) ProcessMessages() {
 				err = manager.acceptDestination(received.sender, incoming)
 			} else if abandoned := received.message.GetAbandonedDomain(); abandoned != nil {
 				manager.setAbandonment(abandoned.Uuid, &abandonment{received.sender.Name, abandoned.ReservedEpoch})
+			} else if receiptID := received.message.GetDomainConnections().ReceiptId; receiptID != 0 {
+				manager.unconfirmed.removeRequest(receiptID)
 			} else {
 				err = manager.addConnections(received.sender, received.message.GetDomainConnections())
 			}
@@ -200,18 +202,25 @@ func (manager *Manager) acceptDestination(destination *mesh.Peer, incoming *ovga
 
 // SendConnections sends destination the encoded connections of the VM id, once.
 func (manager *Manager) SendConnections(destination *mesh.Peer, id model.VMID, connections []byte) {
+	for index, part := range splitConnections(connections) {
+		part.VmId, part.First = id[:], index == 0
+		manager.sendConnectionPart(destination, part)
+	}
+}
+
+func (manager *Manager) sendConnectionPart(destination *mesh.Peer, part *ovgatev1.DomainConnections) {
+	manager.Mesh.Send(destination, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_DomainConnections{DomainConnections: part}})
+}
+
+func splitConnections(connections []byte) (answers []*ovgatev1.DomainConnections) {
 	connections, fences := conntrack.SplitEncoding(connections)
-	var answers []*ovgatev1.DomainConnections
 	for part := range slices.Chunk(conntrack.TrimEncoding(connections, maxBurstSize), connectionPartSize) {
 		answers = append(answers, &ovgatev1.DomainConnections{Connections: part})
 	}
 	for part := range slices.Chunk(fences, connectionPartSize/conntrack.FenceSize*conntrack.FenceSize) {
 		answers = append(answers, &ovgatev1.DomainConnections{Fences: part})
 	}
-	for index, answer := range answers {
-		answer.VmId, answer.First = id[:], index == 0
-		manager.Mesh.Send(destination, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_DomainConnections{DomainConnections: answer}})
-	}
+	return answers
 }
 
 func (manager *Manager) addConnections(source *mesh.Peer, answer *ovgatev1.DomainConnections) error {
@@ -222,6 +231,9 @@ func (manager *Manager) addConnections(source *mesh.Peer, answer *ovgatev1.Domai
 	follower, err := manager.Followers.FindFollower(id)
 	if err != nil {
 		return err
+	}
+	if answer.RequestId != 0 {
+		return manager.addFinalConnections(source, follower, answer)
 	}
 	offer := &ovgatev1.Transfer{}
 	if err := proto.Unmarshal(follower.GetRecord().ReceivedOffer, offer); err != nil {

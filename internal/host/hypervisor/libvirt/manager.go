@@ -57,8 +57,8 @@ type Agent interface {
 	GetGuestMAC(id model.VMID) net.HardwareAddr
 	// GetClaim returns this host's location of the VM with its grants. The location is zero if the host has none.
 	GetClaim(id model.VMID) model.Claim
-	// TakeSavedConnections returns, once, the connections that an earlier agent has saved for a VM that has not been connected since.
-	TakeSavedConnections(id model.VMID) []byte
+	// GetSavedConnections returns the connections that an earlier agent has saved for a VM that has not been connected since.
+	GetSavedConnections(id model.VMID) []byte
 	// StopVM ends a VM ID whose process has exited. placement.ErrConflict and placement.ErrNotFound are refusals.
 	StopVM(ctx context.Context, id model.VMID) error
 }
@@ -83,6 +83,8 @@ type Manager struct {
 	messages chan peerMessage
 	// jobCalls is a semaphore of the size maxJobCallCount.
 	jobCalls chan struct{}
+	// unconfirmed holds the requests of every connectionDelivery.
+	unconfirmed requestSet
 
 	mutex sync.Mutex
 	// connection is nil without one, and connectionErr then has the reason once Run has started.
