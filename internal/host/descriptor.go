@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+var errDescriptorDropped = errors.New("the agent had no free descriptor to receive the device's; repeat the call on a new connection")
+
 // descriptorListener accepts connections whose first bytes may carry a file descriptor.
 type descriptorListener struct{ *net.UnixListener }
 
@@ -32,6 +34,8 @@ type receivingConnection struct {
 	// hasLostDescriptor is set once the peer has sent a descriptor other than file. Calls may be pipelined
 	// or concurrent, so nothing tells which one a call means.
 	hasLostDescriptor bool
+	// hasDroppedDescriptor is set if the kernel could not deliver the first descriptor.
+	hasDroppedDescriptor bool
 }
 
 func (connection *receivingConnection) Read(buffer []byte) (int, error) {
@@ -43,6 +47,7 @@ func (connection *receivingConnection) Read(buffer []byte) (int, error) {
 	if flags&unix.MSG_CTRUNC != 0 {
 		connection.mutex.Lock()
 		connection.hasLostDescriptor = true
+		connection.hasDroppedDescriptor = connection.hasDroppedDescriptor || (connection.file == nil && controlSize == 0)
 		connection.mutex.Unlock()
 	}
 	messages, _ := unix.ParseSocketControlMessage(control[:controlSize])
@@ -79,6 +84,8 @@ func (connection *receivingConnection) claimFile(vmID string) (*os.File, error) 
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	switch {
+	case connection.hasDroppedDescriptor:
+		return nil, errDescriptorDropped
 	case connection.file == nil:
 		return nil, errors.New("device.name is empty, and the connection carried no descriptor")
 	case connection.hasLostDescriptor:

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/ovgate/ovgate/internal/host/datapath/tap"
+	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -83,7 +84,7 @@ func (agent *Agent) PrepareDevice(_ context.Context, id model.VMID, port Port) e
 	}
 	setup, err := tap.Configure(tapPort.File)
 	if err != nil {
-		return fmt.Errorf("prepare the device of VM %s: %w: %w", id, err, ErrInvalid)
+		return fmt.Errorf("prepare the device of VM %s: %w", id, placement.WrapInvalid(err))
 	}
 	file, err := tap.Duplicate(tapPort.File)
 	if err != nil {

@@ -144,6 +144,9 @@ func decodePort(ctx context.Context, vm *ovgatev1.VMIdentity, device *ovgatev1.T
 	if port.Name == "" {
 		port.File, fileErr = ctx.Value(connectionContextKey{}).(*receivingConnection).claimFile(vm.GetId())
 	}
+	if errors.Is(fileErr, errDescriptorDropped) {
+		return port, connect.NewError(connect.CodeUnavailable, fileErr)
+	}
 	if err := errors.Join(macErr, routerErr, fileErr); err != nil {
 		return port, connect.NewError(connect.CodeInvalidArgument, err)
 	}

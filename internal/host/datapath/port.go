@@ -1,7 +1,6 @@
 package datapath
 
 import (
-	"fmt"
 	"sync/atomic"
 
 	"github.com/ovgate/ovgate/internal/host/datapath/tap"
@@ -66,7 +65,7 @@ type TAPPort tap.Config
 func (port TAPPort) Open() (Device, error) {
 	opened, err := tap.Open(tap.Config(port))
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", err, placement.ErrInvalid)
+		return nil, placement.WrapInvalid(err)
 	}
 	return tapDevice{opened}, nil
 }

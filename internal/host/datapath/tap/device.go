@@ -185,6 +185,9 @@ func configureDescriptor(descriptor int, identity Identity) (*Setup, error) {
 	if probeDevice(descriptor) == unix.EFAULT {
 		return nil, errors.New("the device has no IFF_NO_PI, expected IFF_TAP, IFF_NO_PI and IFF_VNET_HDR")
 	}
+	if identity.errno != 0 && identity.errno != unix.EPERM {
+		return nil, fmt.Errorf("TUNGETDEVNETNS: %w", identity.errno)
+	}
 	if identity.namespace == 0 {
 		return nil, errors.New("the agent cannot tell whether another VM has the device, expected CAP_NET_ADMIN for its network namespace")
 	}

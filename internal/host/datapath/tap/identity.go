@@ -2,6 +2,7 @@ package tap
 
 import (
 	"cmp"
+	"errors"
 	"net"
 	"os"
 	"sync"
@@ -13,6 +14,8 @@ import (
 type Identity struct {
 	namespace uint64
 	name      string
+	// errno is the reason for which a device that exists has no namespace, or 0.
+	errno unix.Errno
 }
 
 // Identify returns the identity of the device that config selects.
@@ -24,7 +27,7 @@ func Identify(config Config) Identity {
 	if unix.Stat("/proc/thread-self/ns/net", &namespace) != nil {
 		return Identity{}
 	}
-	return Identity{namespace.Ino, config.Name}
+	return Identity{namespace: namespace.Ino, name: config.Name}
 }
 
 // HasIdentity reports whether the device has identity now. It may have been renamed or moved since it was opened.
@@ -32,7 +35,7 @@ func (device *Device) HasIdentity(identity Identity) bool {
 	current := identifyFile(device.file)
 	// A device that was opened by name is in the agent's namespace, which an unprivileged agent cannot open in this way.
 	current.namespace = cmp.Or(current.namespace, device.identity.namespace)
-	return identity.namespace != 0 && current == identity
+	return identity.namespace != 0 && current.namespace == identity.namespace && current.name == identity.name
 }
 
 // NewMatcher returns a function that reports whether an open device is the one that config selects.
@@ -78,7 +81,9 @@ func IsMissing(config Config) bool {
 		return false
 	}
 	_, err := net.InterfaceByName(config.Name)
-	return err != nil
+	// An errno means that the devices could not be listed.
+	_, hasErrno := errors.AsType[unix.Errno](err)
+	return err != nil && !hasErrno
 }
 
 func identifyFile(file *os.File) (identity Identity) {
@@ -93,7 +98,7 @@ func identifyFile(file *os.File) (identity Identity) {
 		}
 		identity.name = request.Name()
 		namespaceDescriptor, err := unix.IoctlRetInt(int(descriptor), unix.TUNGETDEVNETNS)
-		if err != nil {
+		if errors.As(err, &identity.errno) {
 			return
 		}
 		defer unix.Close(namespaceDescriptor)

@@ -135,7 +135,7 @@ func (set *Set) addFollower(record *ovgatev1.QEMURecord) (*Follower, error) {
 	}
 	running, err := process.Open(int(record.Process.GetPid()))
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", err, placement.ErrInvalid)
+		return nil, placement.WrapInvalid(err)
 	}
 	f, err := set.newFollower(id, record, running)
 	if err != nil {
@@ -199,7 +199,7 @@ func (set *Set) newFollower(id model.VMID, record *ovgatev1.QEMURecord, running 
 	}
 	link, err := redirect.Open(interfaces, set.getRanges(), qdisc)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", err, placement.ErrInvalid)
+		return nil, placement.WrapInvalid(err)
 	}
 	if !isRestored {
 		record.Version, record.ProcessStart = recordVersion, running.Start
