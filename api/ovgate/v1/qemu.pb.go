@@ -830,10 +830,12 @@ type DomainOffer struct {
 	// The MAC address of the interface that has the VM's IP address.
 	Mac string `protobuf:"bytes,7,opt,name=mac,proto3" json:"mac,omitempty"`
 	// The same as grant and key_seed, two epochs later. It serves a second migration with this offer.
-	SpareGrant    *Signed `protobuf:"bytes,8,opt,name=spare_grant,json=spareGrant,proto3" json:"spare_grant,omitempty"`
-	SpareKeySeed  []byte  `protobuf:"bytes,9,opt,name=spare_key_seed,json=spareKeySeed,proto3" json:"spare_key_seed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SpareGrant   *Signed `protobuf:"bytes,8,opt,name=spare_grant,json=spareGrant,proto3" json:"spare_grant,omitempty"`
+	SpareKeySeed []byte  `protobuf:"bytes,9,opt,name=spare_key_seed,json=spareKeySeed,proto3" json:"spare_key_seed,omitempty"`
+	// The IPv4 prefixes that the owner redirects, which include the addresses of moved sessions from a former range.
+	IngressPrefixes []string `protobuf:"bytes,10,rep,name=ingress_prefixes,json=ingressPrefixes,proto3" json:"ingress_prefixes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DomainOffer) Reset() {
@@ -929,6 +931,13 @@ func (x *DomainOffer) GetSpareKeySeed() []byte {
 	return nil
 }
 
+func (x *DomainOffer) GetIngressPrefixes() []string {
+	if x != nil {
+		return x.IngressPrefixes
+	}
+	return nil
+}
+
 var File_ovgate_v1_qemu_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_qemu_proto_rawDesc = "" +
@@ -988,7 +997,7 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	" \x01(\x0e2\x19.ovgate.v1.MigrationPhaseR\x0emigrationPhase\"K\n" +
 	"\x0eGuestInterface\x12!\n" +
 	"\fdevice_index\x18\x01 \x01(\x05R\vdeviceIndex\x12\x10\n" +
-	"\x03mac\x18\x02 \x01(\fR\x03macJ\x04\b\x03\x10\x04\"\xbe\x02\n" +
+	"\x03mac\x18\x02 \x01(\fR\x03macJ\x04\b\x03\x10\x04\"\xe9\x02\n" +
 	"\vDomainOffer\x12/\n" +
 	"\btransfer\x18\x01 \x01(\v2\x13.ovgate.v1.TransferR\btransfer\x12'\n" +
 	"\x05grant\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x05grant\x12\x19\n" +
@@ -999,7 +1008,9 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x03mac\x18\a \x01(\tR\x03mac\x122\n" +
 	"\vspare_grant\x18\b \x01(\v2\x11.ovgate.v1.SignedR\n" +
 	"spareGrant\x12$\n" +
-	"\x0espare_key_seed\x18\t \x01(\fR\fspareKeySeed*o\n" +
+	"\x0espare_key_seed\x18\t \x01(\fR\fspareKeySeed\x12)\n" +
+	"\x10ingress_prefixes\x18\n" +
+	" \x03(\tR\x0fingressPrefixes*o\n" +
 	"\x0eMigrationPhase\x12\x1f\n" +
 	"\x1bMIGRATION_PHASE_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aMIGRATION_PHASE_SWITCHOVER\x10\x01\x12\x1c\n" +

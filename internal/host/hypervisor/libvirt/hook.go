@@ -48,7 +48,8 @@ func (hook Hook) Run(operation string, input io.Reader) error {
 			return nil
 		}
 	}
-	ranges := redirect.Ranges{Prefixes: hook.IngressRanges}.AddPrefixes(recorded).AddAddresses(listGatewayAddresses(parsed.decodeOffer()))
+	offer := parsed.decodeOffer()
+	ranges := redirect.Ranges{Prefixes: hook.IngressRanges}.AddPrefixes(recorded).AddPrefixes(listOfferedPrefixes(offer)).AddAddresses(listGatewayAddresses(offer))
 	if operation == "started" {
 		// libvirt calls no hook for an interface that is plugged in later.
 		if err := redirect.AddHostChains(ranges); err != nil {
@@ -70,8 +71,18 @@ func (hook Hook) Run(operation string, input io.Reader) error {
 	return recordErr
 }
 
+// listOfferedPrefixes returns what the source's agent redirected. offer may be nil.
+func listOfferedPrefixes(offer *ovgatev1.DomainOffer) (prefixes []netip.Prefix) {
+	for _, text := range offer.GetIngressPrefixes() {
+		if prefix, err := netip.ParsePrefix(text); err == nil && prefix.Addr().Is4() {
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	return prefixes
+}
+
 // listGatewayAddresses returns the ingress addresses that the source's agent knew. offer may be nil.
-// No signature is verified, since an address only adds a drop rule to the domain's own devices.
+// No signature is verified, since an address only adds a drop rule, and whoever writes a domain's XML controls the host.
 func listGatewayAddresses(offer *ovgatev1.DomainOffer) (addresses []netip.Addr) {
 	addAddress := func(signed *ovgatev1.Signed, document gatewayDocument) {
 		if proto.Unmarshal(signed.GetPayload(), document) == nil {

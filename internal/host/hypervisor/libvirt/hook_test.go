@@ -44,13 +44,15 @@ func TestHookCoversTheGatewaysInTheOffer(t *testing.T) {
 		},
 		Verdicts: []*ovgatev1.Signed{encodeDocument(&ovgatev1.Verdict{IngressAddress: "198.19.240.2"})},
 	}
-	expected := []string{"daddr 198.18.0.0/24 drop", "daddr 198.19.240.1 drop", "daddr 198.19.240.2 drop"}
+	expected := []string{"daddr 198.18.0.0/24 drop", "daddr 198.18.9.9 drop", "daddr 198.19.240.1 drop", "daddr 198.19.240.2 drop"}
 	// One netlink transaction takes only about 200 rules.
 	for address := netip.MustParseAddr("198.19.241.0"); len(expected) < 1000; address = address.Next() {
 		gateways.Registrations = append(gateways.Registrations, encodeDocument(&ovgatev1.Registration{IngressAddress: address.String()}))
 		expected = append(expected, "daddr "+address.String()+" drop")
 	}
-	element, err := encodeOffer(&ovgatev1.DomainOffer{Transfer: &ovgatev1.Transfer{Epoch: 2, Gateways: gateways}})
+	// A moved session has the second prefix, whose gateway ended long ago.
+	prefixes := []string{"198.18.0.0/24", "198.18.9.9/32", "2001:db8::/32", "invalid"}
+	element, err := encodeOffer(&ovgatev1.DomainOffer{Transfer: &ovgatev1.Transfer{Epoch: 2, Gateways: gateways}, IngressPrefixes: prefixes})
 	requireSuccess(t, err)
 	domain := strings.Replace(formatDomain(element, metadataNamespace), "<devices>",
 		`<devices><interface type="bridge"><mac address="52:54:00:00:00:03"/><target dev="vnet0"/></interface>`, 1)

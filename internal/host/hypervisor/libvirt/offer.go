@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	golibvirt "github.com/digitalocean/go-libvirt"
@@ -26,6 +27,8 @@ type offerContent struct {
 	epochs       qemu.Epochs
 	// signatures are those of the registrations, verdicts and grants.
 	signatures string
+	// ingressPrefixes are separated by spaces.
+	ingressPrefixes string
 }
 
 // writtenOffer is the last offer that this process has put into the metadata.
@@ -59,7 +62,12 @@ func (d *domain) planOffer(follower *qemu.Follower) (*ovgatev1.DomainOffer, offe
 	if mac := d.manager.Agent.GetGuestMAC(follower.ID); mac != nil && time.Since(d.written.time) >= checkInterval {
 		content.mac = mac.String()
 	}
-	return &ovgatev1.DomainOffer{Transfer: transfer, RunId: record.Domain.RunId, ProcessStart: record.ProcessStart, Uuid: record.Domain.Uuid, Mac: content.mac}, content, nil
+	offer := &ovgatev1.DomainOffer{Transfer: transfer, RunId: record.Domain.RunId, ProcessStart: record.ProcessStart, Uuid: record.Domain.Uuid, Mac: content.mac}
+	for _, prefix := range d.manager.Followers.ListIngressPrefixes() {
+		offer.IngressPrefixes = append(offer.IngressPrefixes, prefix.String())
+	}
+	content.ingressPrefixes = strings.Join(offer.IngressPrefixes, " ")
+	return offer, content, nil
 }
 
 // renewOffer replaces an offer that is missing, outdated or known to another host.

@@ -51,6 +51,9 @@ func (set *Set) MaintainHostChains() {
 	})
 }
 
+// ListIngressPrefixes returns what the followers redirect, which the caller must not modify.
+func (set *Set) ListIngressPrefixes() []netip.Prefix { return set.getRanges().Prefixes }
+
 func (set *Set) getRanges() redirect.Ranges {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
