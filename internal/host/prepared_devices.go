@@ -6,8 +6,8 @@ import (
 	"os"
 	"sync"
 
+	"github.com/ovgate/ovgate/internal/host/datapath"
 	"github.com/ovgate/ovgate/internal/host/datapath/tap"
-	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -84,7 +84,7 @@ func (agent *Agent) PrepareDevice(_ context.Context, id model.VMID, port Port) e
 	}
 	setup, err := tap.Configure(tapPort.File)
 	if err != nil {
-		return fmt.Errorf("prepare the device of VM %s: %w", id, placement.WrapInvalid(err))
+		return fmt.Errorf("prepare the device of VM %s: %w", id, datapath.WrapInvalid(err))
 	}
 	file, err := tap.Duplicate(tapPort.File)
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 
 	"github.com/ovgate/ovgate/internal/host/datapath/tap"
-	"github.com/ovgate/ovgate/internal/host/placement"
 )
 
 // Port connects a guest to the agent. It is a *MemoryPort or a TAPPort.
@@ -65,7 +64,7 @@ type TAPPort tap.Config
 func (port TAPPort) Open() (Device, error) {
 	opened, err := tap.Open(tap.Config(port))
 	if err != nil {
-		return nil, placement.WrapInvalid(err)
+		return nil, WrapInvalid(err)
 	}
 	return tapDevice{opened}, nil
 }
