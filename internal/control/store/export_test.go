@@ -70,3 +70,21 @@ func (s *Store) SetSnapshotDamage(damage func([]byte)) {
 		}),
 	})
 }
+
+// BlockDatabase keeps the member from applying any write, as a disk that hangs does, until unblock is called.
+func (s *Store) BlockDatabase() (unblock func()) {
+	transaction := s.node.etcd.Load().server.Backend().BatchTx()
+	transaction.LockOutsideApply()
+	return sync.OnceFunc(transaction.Unlock)
+}
+
+// FindLeaderName returns the name of the other member that a start would copy as the leader, or "".
+func (s *Store) FindLeaderName(ctx context.Context) string {
+	statuses, _ := s.node.peerClient.collectStatuses(ctx)
+	for name, status := range statuses {
+		if status.State == stateLeading {
+			return name
+		}
+	}
+	return ""
+}

@@ -195,7 +195,7 @@ func (n *node) serveRecovery(writer io.Writer, request *http.Request, etcd *etcd
 	case n.closed:
 		return ErrClosed
 	case request.URL.Path == statusPath:
-		status, err := n.readStatus(etcd)
+		status, err := n.readStatus(request, etcd)
 		if err != nil {
 			return err
 		}
@@ -228,13 +228,20 @@ func (n *node) serveRecovery(writer io.Writer, request *http.Request, etcd *etcd
 	return nil
 }
 
-func (n *node) readStatus(etcd *etcdMember) (memberStatus, error) {
+func (n *node) readStatus(request *http.Request, etcd *etcdMember) (memberStatus, error) {
 	if etcd == nil {
 		return n.getStoredStatus(), nil
 	}
 	// Only a leader sends entries before it has written them, so this check
 	// must precede the read of the WAL.
-	if etcd.isLeader() {
+	isLeader := etcd.isLeader()
+	// A member whose disk hangs still answers, and never learns of a new leader. Only a commit shows that it works.
+	if isLeader || request.URL.Query().Has(commitParameter) {
+		if err := etcd.commitBarrier(request.Context()); err != nil {
+			return memberStatus{}, err
+		}
+	}
+	if isLeader {
 		return n.newStatus(stateLeading, raftLog{ClusterID: uint64(etcd.server.Cluster().ID())}), nil
 	}
 	log, err := n.readVerifiedLog(etcd)

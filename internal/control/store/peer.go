@@ -21,6 +21,9 @@ import (
 const (
 	// statusPath returns a memberStatus as JSON.
 	statusPath = "/ovgate/store/v1/status"
+	// committedStatusPath is like statusPath, but every running member first commits a write, not only the leader.
+	committedStatusPath = statusPath + "?" + commitParameter
+	commitParameter     = "commit"
 	// plainReplicaPath returns a raftLog as one line of JSON, followed by the database file.
 	plainReplicaPath = "/ovgate/store/v1/replica"
 	// barrierReplicaPath is like plainReplicaPath, but first commits a write.
@@ -46,7 +49,10 @@ const (
 	maximumReplicaBytes = 4 << 30
 )
 
-var errUnknownPath = errors.New("the member does not serve this path")
+var (
+	errUnknownPath     = errors.New("the member does not serve this path")
+	errPeerUnavailable = errors.New("503 Service Unavailable")
+)
 
 // peerClient sends requests of the recovery protocol.
 type peerClient struct {
@@ -85,6 +91,9 @@ func (c *peerClient) sendRequest(ctx context.Context, peer Member, path string) 
 			return nil, fmt.Errorf("%w: %s", errUnknownPath, path)
 		}
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maximumMessageBytes)) // A partial message suffices.
+		if response.StatusCode == http.StatusServiceUnavailable {
+			return nil, fmt.Errorf("%w: %s", errPeerUnavailable, bytes.TrimSpace(message))
+		}
 		return nil, fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(message))
 	}
 	return response.Body, nil
@@ -106,7 +115,7 @@ func (c *peerClient) collectStatuses(ctx context.Context) (map[string]memberStat
 			timer := time.AfterFunc(statusTimeout, cancelRequest)
 			defer timer.Stop()
 			trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { timer.Reset(logReadTimeout) }}
-			status, err := c.fetchStatus(httptrace.WithClientTrace(requestCtx, trace), peer)
+			status, err := c.fetchStatus(httptrace.WithClientTrace(requestCtx, trace), peer, statusPath)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
@@ -123,8 +132,8 @@ func (c *peerClient) collectStatuses(ctx context.Context) (map[string]memberStat
 	return statuses, failures
 }
 
-func (c *peerClient) fetchStatus(ctx context.Context, peer Member) (status memberStatus, err error) {
-	body, err := c.sendRequest(ctx, peer, statusPath)
+func (c *peerClient) fetchStatus(ctx context.Context, peer Member, path string) (status memberStatus, err error) {
+	body, err := c.sendRequest(ctx, peer, path)
 	if err != nil {
 		return status, err
 	}

@@ -81,7 +81,7 @@ func (n *node) excludeRevokedPeers(lifetime context.Context) {
 	}
 }
 
-// ListRunningPeers returns the certificates of the other embedded members on which this cluster's etcd runs.
+// ListRunningPeers returns the certificates of the other embedded members on which this cluster's etcd commits a write.
 func (s *Store) ListRunningPeers(ctx context.Context) (certificates []*x509.Certificate) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
@@ -102,7 +102,7 @@ func (s *Store) ListRunningPeers(ctx context.Context) (certificates []*x509.Cert
 
 // isPeerRunning also needs an answer from etcd itself, because a member that waits for its start has a status too.
 func (n *node) isPeerRunning(ctx context.Context, peer Member) bool {
-	status, err := n.peerClient.fetchStatus(ctx, peer)
+	status, err := n.peerClient.fetchStatus(ctx, peer, committedStatusPath)
 	if err != nil || status.ClusterID != uint64(n.etcd.Load().server.Cluster().ID()) {
 		return false
 	}

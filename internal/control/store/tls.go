@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -13,9 +14,14 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/pki"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
-const authorityPollInterval = time.Second
+const (
+	authorityPollInterval = time.Second
+	// quorumLossTimeout is the time without a commit after which a member counts as outside a quorum. It covers several elections.
+	quorumLossTimeout = 10 * time.Second
+)
 
 // newPeerTLSInfo configures connections between members.
 func newPeerTLSInfo(config Config) transport.TLSInfo {
@@ -58,7 +64,7 @@ func newListenerTLSConfig(nodeConfig Config) (*tls.Config, error) {
 }
 
 // watchAuthorities ends the Store when the CA file has changed, because etcd reads it only at startup.
-// A running member continues while another is unreachable, since its restart could then wait for that one.
+// A running member continues while another is unreachable or commits nothing, since its restart could then wait for that one.
 func (n *node) watchAuthorities(lifetime context.Context) {
 	for ticks, hasWarned := time.Tick(authorityPollInterval), false; ; {
 		select {
@@ -76,6 +82,9 @@ func (n *node) watchAuthorities(lifetime context.Context) {
 		}
 		if err == nil && n.etcd.Load() != nil {
 			err = n.checkPeersRun(lifetime)
+		}
+		if err == nil && n.etcd.Load() != nil {
+			err = n.checkPeersCommit(lifetime)
 		}
 		if err == nil {
 			n.terminate(ErrAuthoritiesChanged)
@@ -108,4 +117,34 @@ func (n *node) checkPeersRun(ctx context.Context) error {
 		connection.Close()
 	}
 	return nil
+}
+
+// checkPeersCommit fails if this member commits a write and a running peer does not, as with a disk that hangs.
+// It ignores a peer with which TLS fails, and a loss of this member's quorum, since the new CA file may repair both.
+func (n *node) checkPeersCommit(ctx context.Context) error {
+	for _, peer := range n.config.listPeers() {
+		requestCtx, cancel := context.WithTimeout(ctx, statusTimeout)
+		_, err := n.peerClient.fetchStatus(requestCtx, peer, committedStatusPath)
+		cancel()
+		if !errors.Is(err, errPeerUnavailable) && !errors.Is(err, context.DeadlineExceeded) {
+			continue
+		}
+		if n.waitForCommit(ctx) {
+			return fmt.Errorf("commit a write at member %s: %w", peer.Name, err)
+		}
+		break
+	}
+	return ctx.Err()
+}
+
+// waitForCommit reports whether this member commits a write within quorumLossTimeout.
+func (n *node) waitForCommit(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, quorumLossTimeout)
+	defer cancel()
+	for n.etcd.Load().commitBarrier(ctx) != nil {
+		if !wait.Sleep(ctx, authorityPollInterval) {
+			return false
+		}
+	}
+	return true
 }
