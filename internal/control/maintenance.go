@@ -110,6 +110,7 @@ func (n *node) publishChanges(changes []directory.Change, isListing bool) {
 		}
 	}
 	describing.Wait()
+	n.mirror.Read(func(state *directory.State) { published = state.ApplyFence(changes, published) })
 	published = append(published, admissions...)
 	// Hosts report again only after a snapshot.
 	if isListing || slices.ContainsFunc(changes, directory.Change.StartsHostReports) {

@@ -52,12 +52,19 @@ type gateStatus struct {
 	isReplaced bool
 	// isDrainStored is false while the store lacks drain, after a rollback that may have undone it.
 	isDrainStored bool
-	sessionCount  int
+	// isDrainConfirmed is set while the node drains, unless only a fenced store has stated that.
+	isDrainConfirmed bool
+	sessionCount     int
 	loadControl
 }
 
 func (status gateStatus) isDraining() bool {
 	return status.isTerminating || status.isReplaced || status.drain.GetDraining()
+}
+
+// hasShortClientTimeout is isDraining, except for a drain that a rollback of the store may have revived.
+func (status gateStatus) hasShortClientTimeout() bool {
+	return status.isTerminating || status.isReplaced || status.isDrainConfirmed
 }
 
 // gate decides, without I/O, whether a request may start a session. One mutex covers the
@@ -126,13 +133,16 @@ func (g *gate) applyDrain(drain *ovgatev1.Drain) {
 	defer g.mutex.Unlock()
 	if g.status.isDrainStored = !feed.IsOlderDrain(drain, g.status.drain); g.status.isDrainStored {
 		g.status.drain = removeCanceledDeadline(drain, g.status.drain)
+		g.status.isDrainConfirmed = drain.Draining && (!drain.IsUnconfirmed || g.status.isDrainConfirmed)
 	}
 }
 
-// removeCanceledDeadline returns drain without its deadline, if it has taken that from a decision that known has replaced.
+// removeCanceledDeadline returns drain without its deadline, if it has taken that from a decision that known has replaced,
+// or if only a fenced store has that deadline.
 func removeCanceledDeadline(drain, known *ovgatev1.Drain) *ovgatev1.Drain {
 	decidedAt := drain.DeadlineDecidedUnixUs
-	if decidedAt == 0 || known.GetDecidedUnixUs() <= decidedAt || known.DeadlineUnixMs == drain.DeadlineUnixMs {
+	isReplaced := decidedAt != 0 && known.GetDecidedUnixUs() > decidedAt
+	if (!isReplaced && !drain.IsUnconfirmed) || known.GetDeadlineUnixMs() == drain.DeadlineUnixMs {
 		return drain
 	}
 	drain = proto.CloneOf(drain)
@@ -258,7 +268,7 @@ func (g *gate) admitRequest(request *loop.Request, origin sessionOrigin) error {
 	if err := g.authorize(request); err != nil && origin != originTransfer {
 		return err
 	}
-	err := g.addSession(request)
+	err := g.addSession(request, origin)
 	if err != nil {
 		return err
 	}
@@ -268,7 +278,7 @@ func (g *gate) admitRequest(request *loop.Request, origin sessionOrigin) error {
 	return err
 }
 
-func (g *gate) addSession(request *loop.Request) error {
+func (g *gate) addSession(request *loop.Request, origin sessionOrigin) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	switch {
@@ -283,8 +293,9 @@ func (g *gate) addSession(request *loop.Request) error {
 	case g.status.isOverloaded && g.status.isLimited(request.Tenant):
 		return errOverloaded
 	}
+	// Another gateway has checked the overlays of an open session, which a restored store may lack.
 	for _, target := range request.Targets {
-		if overlay := g.overlays[target.VNI]; overlay == nil || overlay.Tenant != request.Tenant {
+		if overlay := g.overlays[target.VNI]; origin == originNew && (overlay == nil || overlay.Tenant != request.Tenant) {
 			return fmt.Errorf("the gateway has no overlay with VNI %d for tenant %q", target.VNI, request.Tenant)
 		}
 	}
@@ -356,6 +367,13 @@ func (g *gate) revokeSessions(revocation *ovgatev1.SessionRevocation, uptime tim
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.revocations.applyRecord(revocation, uptime)
+}
+
+// advanceRevocationClock keeps the revocations up to unixUs, which a restore can revive, from selecting the sessions that this gateway authorizes later.
+func (g *gate) advanceRevocationClock(unixUs int64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.revocations.lastRevokedUnixUs = max(g.revocations.lastRevokedUnixUs, unixUs)
 }
 
 // hasSelectedSession reports whether revocation has selected a counted session since revokeSessions.

@@ -574,6 +574,7 @@ type FeedRecord struct {
 	//	*FeedRecord_Access
 	//	*FeedRecord_TokenRevocation
 	//	*FeedRecord_SessionRevocation
+	//	*FeedRecord_LastRevocationUnixUs
 	//	*FeedRecord_Tenant
 	//	*FeedRecord_RevocationList
 	//	*FeedRecord_ReleasedPort
@@ -721,6 +722,15 @@ func (x *FeedRecord) GetSessionRevocation() *SessionRevocation {
 	return nil
 }
 
+func (x *FeedRecord) GetLastRevocationUnixUs() int64 {
+	if x != nil {
+		if x, ok := x.Body.(*FeedRecord_LastRevocationUnixUs); ok {
+			return x.LastRevocationUnixUs
+		}
+	}
+	return 0
+}
+
 func (x *FeedRecord) GetTenant() *TenantRecord {
 	if x != nil {
 		if x, ok := x.Body.(*FeedRecord_Tenant); ok {
@@ -826,6 +836,11 @@ type FeedRecord_SessionRevocation struct {
 	SessionRevocation *SessionRevocation `protobuf:"bytes,400,opt,name=session_revocation,json=sessionRevocation,proto3,oneof"`
 }
 
+type FeedRecord_LastRevocationUnixUs struct {
+	// SessionRevocation.revoked_unix_us of the store's last revocation, also after that record has expired.
+	LastRevocationUnixUs int64 `protobuf:"varint,410,opt,name=last_revocation_unix_us,json=lastRevocationUnixUs,proto3,oneof"`
+}
+
 type FeedRecord_Tenant struct {
 	Tenant *TenantRecord `protobuf:"bytes,300,opt,name=tenant,proto3,oneof"`
 }
@@ -875,6 +890,8 @@ func (*FeedRecord_Access) isFeedRecord_Body() {}
 func (*FeedRecord_TokenRevocation) isFeedRecord_Body() {}
 
 func (*FeedRecord_SessionRevocation) isFeedRecord_Body() {}
+
+func (*FeedRecord_LastRevocationUnixUs) isFeedRecord_Body() {}
 
 func (*FeedRecord_Tenant) isFeedRecord_Body() {}
 
@@ -1135,7 +1152,7 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12/\n" +
-	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xb6\a\n" +
+	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xf0\a\n" +
 	"\n" +
 	"FeedRecord\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.ovgate.v1.NodeRecordH\x00R\x04node\x12-\n" +
@@ -1150,7 +1167,8 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\vpublication\x18\a \x01(\v2\x1c.ovgate.v1.PublicationRecordH\x00R\vpublication\x121\n" +
 	"\x06access\x18\x14 \x01(\v2\x17.ovgate.v1.AccessRecordH\x00R\x06access\x12+\n" +
 	"\x10token_revocation\x18< \x01(\tH\x00R\x0ftokenRevocation\x12N\n" +
-	"\x12session_revocation\x18\x90\x03 \x01(\v2\x1c.ovgate.v1.SessionRevocationH\x00R\x11sessionRevocation\x122\n" +
+	"\x12session_revocation\x18\x90\x03 \x01(\v2\x1c.ovgate.v1.SessionRevocationH\x00R\x11sessionRevocation\x128\n" +
+	"\x17last_revocation_unix_us\x18\x9a\x03 \x01(\x03H\x00R\x14lastRevocationUnixUs\x122\n" +
 	"\x06tenant\x18\xac\x02 \x01(\v2\x17.ovgate.v1.TenantRecordH\x00R\x06tenant\x12<\n" +
 	"\x0frevocation_list\x18\x15 \x01(\v2\x11.ovgate.v1.SignedH\x00R\x0erevocationList\x12>\n" +
 	"\rreleased_port\x18\x16 \x01(\v2\x17.ovgate.v1.ReleasedPortH\x00R\freleasedPort\x12'\n" +
@@ -1267,6 +1285,7 @@ func file_ovgate_v1_feed_proto_init() {
 		(*FeedRecord_Access)(nil),
 		(*FeedRecord_TokenRevocation)(nil),
 		(*FeedRecord_SessionRevocation)(nil),
+		(*FeedRecord_LastRevocationUnixUs)(nil),
 		(*FeedRecord_Tenant)(nil),
 		(*FeedRecord_RevocationList)(nil),
 		(*FeedRecord_ReleasedPort)(nil),

@@ -216,7 +216,10 @@ type Drain struct {
 	// canceled, but a process that has not applied this state may still have it.
 	DeadlineDecidedUnixUs int64 `protobuf:"varint,6,opt,name=deadline_decided_unix_us,json=deadlineDecidedUnixUs,proto3" json:"deadline_decided_unix_us,omitempty"`
 	// The gateway moves its sessions to other gateways.
-	Transfer      bool `protobuf:"varint,135,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Transfer bool `protobuf:"varint,135,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	// Only in the feed: the store is fenced, and has this state from before its rollback. It stops new sessions,
+	// but gives a gateway no deadline and no shorter client timeout.
+	IsUnconfirmed bool `protobuf:"varint,410,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +299,13 @@ func (x *Drain) GetDeadlineDecidedUnixUs() int64 {
 func (x *Drain) GetTransfer() bool {
 	if x != nil {
 		return x.Transfer
+	}
+	return false
+}
+
+func (x *Drain) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
 	}
 	return false
 }
@@ -2093,7 +2103,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x13RegisterHostRequest\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12)\n" +
 	"\x10reported_unix_us\x18\x96\x01 \x01(\x03R\x0ereportedUnixUs\"\x16\n" +
-	"\x14RegisterHostResponse\"\x81\x02\n" +
+	"\x14RegisterHostResponse\"\xa9\x02\n" +
 	"\x05Drain\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1a\n" +
@@ -2101,7 +2111,8 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\x12&\n" +
 	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\x127\n" +
 	"\x18deadline_decided_unix_us\x18\x06 \x01(\x03R\x15deadlineDecidedUnixUs\x12\x1b\n" +
-	"\btransfer\x18\x87\x01 \x01(\bR\btransfer\"\xf3\t\n" +
+	"\btransfer\x18\x87\x01 \x01(\bR\btransfer\x12&\n" +
+	"\x0eis_unconfirmed\x18\x9a\x03 \x01(\bR\risUnconfirmed\"\xf3\t\n" +
 	"\x14ReportGatewayRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x04R\buptimeMs\x12\x14\n" +

@@ -14,13 +14,14 @@ import (
 // streamReceiver applies the responses of one stream to its Subscription.
 type streamReceiver struct {
 	*Subscription
-	number             uint64
-	startTime          time.Time
-	gaps               *gapTracker
-	snapshotApplied    bool
-	maxOverlayRevision int64
-	maxNameSequence    int64
-	reportsSinceUnixUs int64
+	number               uint64
+	startTime            time.Time
+	gaps                 *gapTracker
+	snapshotApplied      bool
+	maxOverlayRevision   int64
+	maxNameSequence      int64
+	reportsSinceUnixUs   int64
+	lastRevocationUnixUs int64
 	// snapshotDigests replaces the Subscription's access records at the end of the snapshot.
 	snapshotDigests *digestSet
 	// revocations holds Revocation.IssuedBeforeUnix by node name.
@@ -73,6 +74,10 @@ func (receiver *streamReceiver) applyResponse(response *ovgatev1.FeedResponse) e
 		receiver.applyPosition(response)
 		receiver.ports.publishLostPorts()
 		receiver.publishNameSequence()
+		// Only the last response of a batch has a heartbeat or ends the snapshot, and no batch ends within a transaction.
+		if response.Heartbeat != nil || response.SnapshotComplete {
+			callHandler(receiver.handler.RevocationClock, receiver.lastRevocationUnixUs)
+		}
 		if response.Heartbeat != nil {
 			receiver.checkRevocations()
 			callHandler(receiver.handler.ControlNames, receiver.controlNames)
@@ -153,6 +158,8 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 		callHandler(receiver.handler.TokenRevocation, body.TokenRevocation)
 	case *ovgatev1.FeedRecord_SessionRevocation:
 		callHandler(receiver.handler.SessionRevocation, body.SessionRevocation)
+	case *ovgatev1.FeedRecord_LastRevocationUnixUs:
+		receiver.lastRevocationUnixUs = body.LastRevocationUnixUs
 	case *ovgatev1.FeedRecord_Tenant:
 		callHandler(receiver.handler.Tenant, body.Tenant)
 	case *ovgatev1.FeedRecord_HostRemoval:

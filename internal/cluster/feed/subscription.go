@@ -70,6 +70,8 @@ type Handler struct {
 	Overlay   func(*ovgatev1.OverlayRecord)
 	// OverlayRevisionChanged follows each change of Subscription.OverlayRevision.
 	OverlayRevisionChanged func()
+	// RevocationClock receives the time of the store's last SessionRevocation, after every record of that revocation.
+	RevocationClock func(unixUs int64)
 	// Drain receives the state of every gateway node.
 	Drain func(*ovgatev1.Drain)
 	// DrainAbsence names a gateway node whose state a snapshot lacks, before that snapshot counts as contact.

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -120,6 +121,36 @@ func joinFirst(items []string, separator string) string {
 		items = append(items[:maxListedCount:maxListedCount], "and more")
 	}
 	return strings.Join(items, separator)
+}
+
+// ApplyFence modifies and returns described, the results of DescribeForFeed for changes, which state includes. A fenced store
+// ends no session by a suspension or drain that a lost write may have undone. A new suspension ends them by its SessionRevocation.
+func (state *State) ApplyFence(changes []Change, described []feed.Change) []feed.Change {
+	if slices.ContainsFunc(changes, func(change Change) bool { return change.Key == fenceKey }) {
+		for key, entry := range state.entries {
+			if entry.Record.GetTenant().GetSuspended() || entry.Record.GetDrain().GetDraining() {
+				described = append(described, feed.Change{Key: key, Record: newFeedRecord(entry)})
+			}
+		}
+	}
+	fence := state.GetEntry(fenceKey)
+	if fence.Record == nil {
+		return described
+	}
+	for _, change := range described {
+		if tenant := change.Record.GetTenant(); tenant != nil {
+			tenant.Suspended = false
+		}
+		if drain := change.Record.GetDrain(); drain.GetDraining() {
+			decidedUnixUs := drain.DecidedUnixUs
+			if drain.DeadlineUnixMs != 0 {
+				decidedUnixUs = cmp.Or(drain.DeadlineDecidedUnixUs, decidedUnixUs)
+			}
+			// ReconcileDrain writes an earlier decision again, with a time of up to 1 µs after the restore.
+			drain.IsUnconfirmed = drain.Revision <= fence.Revision || decidedUnixUs <= fence.Record.GetRestoredUnixUs()+1
+		}
+	}
+	return described
 }
 
 // DescribeAdmissions returns what changes, which state includes, mean for the sessions that gateways
