@@ -99,7 +99,7 @@ func newBrokerPool(addresses []string, tlsConfig *tls.Config, options Options) (
 	if len(addresses) == 0 {
 		return nil, errors.New("the list of brokers is empty")
 	}
-	pool := &brokerPool{options: options, tlsConfig: tlsConfig, latency: latencyEstimate{pacer: options.pacer}}
+	pool := &brokerPool{options: options, tlsConfig: tlsConfig, latency: latencyEstimate{pacer: options.pacer, isOfBrokers: true}}
 	for _, text := range addresses {
 		address, err := parseBrokerAddress(text)
 		if err != nil {

@@ -241,7 +241,7 @@ func TestAttemptEndsUnlessTheVMIsPaused(t *testing.T) {
 }
 
 func TestHedgeDelayFollowsTheLatency(t *testing.T) {
-	var estimate latencyEstimate
+	estimate := latencyEstimate{pacer: &pacer{}}
 	for _, step := range []struct{ latency, expected time.Duration }{
 		{time.Millisecond, minHedgeDelay}, {250 * time.Millisecond, time.Second}, {3 * time.Second, maxHedgeDelay}, {time.Millisecond, minHedgeDelay},
 	} {

@@ -33,6 +33,8 @@ type fakeFleet struct {
 	// transferLimit, unless it is 0, is the lowest SessionQuery.TransferLimit that the first gateway has not reached.
 	transferLimit atomic.Uint64
 	hasSinglePage atomic.Bool
+	// transferCount is the first gateway's, in the answers to verdict queries.
+	transferCount atomic.Uint64
 
 	mutex    sync.Mutex
 	verdicts map[uint64]*ovgatev1.Signed
@@ -129,7 +131,9 @@ func (gateway *fakeGateway) answerQuery(input []byte, _ net.Addr) []byte {
 	case verdict != nil, gateway.isDown.Load(), isSessionQuery && gateway.isMute.Load():
 		return []byte{}
 	case isVerdictQuery:
-		encoded, _ := frame.EncodeVerdictAnswer(&ovgatev1.VerdictAnswer{Incarnation: uint64(subject), Witness: gateway.incarnation, Verdict: fleet.verdicts[uint64(subject)], SilenceMs: gateway.silenceMs.Load()})
+		encoded, _ := frame.EncodeVerdictAnswer(&ovgatev1.VerdictAnswer{
+			Incarnation: uint64(subject), Witness: gateway.incarnation, Verdict: fleet.verdicts[uint64(subject)], SilenceMs: gateway.silenceMs.Load(), TransferCount: fleet.transferCount.Load(),
+		})
 		return frame.EncodeStreamAnswer(encoded)
 	case fleet.transferLimit.Load() != 0 && query.TransferLimit >= fleet.transferLimit.Load(), gateway.isCutOff.Load() && query.TransferLimit > 0:
 		encoded, _ := frame.EncodeSessionAnswer(&ovgatev1.SessionAnswer{Witness: gateway.incarnation, KnowsHolder: true, IsBelowTransferLimit: true})

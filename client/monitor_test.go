@@ -22,6 +22,8 @@ import (
 type fakeWitness struct {
 	address string
 	verdict atomic.Pointer[ovgatev1.Signed]
+	// delay is the time.Duration before each answer.
+	delay atomic.Int64
 	// queries receives a value after each answer, if it has room.
 	queries chan struct{}
 }
@@ -45,6 +47,7 @@ func (witness *fakeWitness) answerQueries(socket net.Conn) {
 		}
 		incarnation, _ := frame.ParseVerdictQuery(buffer[:count])
 		datagram, _ := frame.EncodeVerdictAnswer(&ovgatev1.VerdictAnswer{Incarnation: uint64(incarnation), Verdict: witness.verdict.Load()})
+		time.Sleep(time.Duration(witness.delay.Load()))
 		_, _ = socket.Write(datagram)
 		select {
 		case witness.queries <- struct{}{}:

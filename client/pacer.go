@@ -11,6 +11,8 @@ const (
 	// An answer's latency counts up to maxLatency, and decays to zero within latencyDecayFactor times its value.
 	maxLatency         = 4 * time.Second
 	latencyDecayFactor = 4
+	// The last answer's latency also counts for latencyLifetime, which spans the silence before a retry on a distant route.
+	latencyLifetime = 2 * silenceThreshold
 	// From a timeout of congestionTimeout on, the network counts as congested.
 	congestionTimeout = time.Second
 
@@ -38,24 +40,33 @@ type pacer struct {
 	// mutex also guards the budgets. All times are values of readClock.
 	mutex sync.Mutex
 	// decayedAt is the time at which the latency of every answer has decayed to zero.
-	decayedAt          time.Duration
-	datagramAnsweredAt time.Duration
-	budgets            map[uint64]*queryBudget // by incarnation
-	brokerBackoff      brokerBackoff
+	decayedAt time.Duration
+	// lastLatency counts until lastLatencyEndsAt.
+	lastLatency, lastLatencyEndsAt time.Duration
+	datagramAnsweredAt             time.Duration
+	budgets                        map[uint64]*queryBudget // by incarnation
+	brokerBackoff                  brokerBackoff
 }
 
 // recordLatency takes the time that an answer or a TCP handshake has needed, or 0 if that is unknown.
 func (pacer *pacer) recordLatency(latency time.Duration) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	pacer.decayedAt = max(pacer.decayedAt, readClock()+latencyDecayFactor*min(latency, maxLatency))
+	now, latency := readClock(), min(latency, maxLatency)
+	pacer.decayedAt = max(pacer.decayedAt, now+latencyDecayFactor*latency)
+	pacer.lastLatency, pacer.lastLatencyEndsAt = latency, now+latencyLifetime
 }
 
-// getTimeout returns the time within which an answer is expected: twice the highest recent latency.
+// getTimeout returns the time within which an answer is expected: twice the highest decayed latency, and a quarter more than the last one.
 func (pacer *pacer) getTimeout() time.Duration {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	return 2 * max(pacer.decayedAt-readClock(), 0) / latencyDecayFactor
+	now := readClock()
+	timeout := 2 * max(pacer.decayedAt-now, 0) / latencyDecayFactor
+	if now < pacer.lastLatencyEndsAt {
+		return max(timeout, pacer.lastLatency*5/4)
+	}
+	return timeout
 }
 
 // recordAnswer takes the answer to a query that started at startedAt. A slow one over TCP may be the result of
@@ -80,7 +91,7 @@ func (pacer *pacer) resetNetwork() {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
 	pacer.passesDatagrams.Store(false)
-	pacer.decayedAt, pacer.datagramAnsweredAt, pacer.brokerBackoff = 0, 0, brokerBackoff{}
+	pacer.decayedAt, pacer.lastLatencyEndsAt, pacer.datagramAnsweredAt, pacer.brokerBackoff = 0, 0, 0, brokerBackoff{}
 	for _, budget := range pacer.budgets {
 		budget.polledAt, budget.buckets = 0, [bucketCount]time.Duration{}
 	}
@@ -153,7 +164,7 @@ func (budget *queryBudget) allowWitnesses(count, burst int) int {
 
 // streamPermit allows one TCP query.
 type streamPermit struct {
-	// budget is nil unless the query has taken a token from its bucket.
+	// budget is nil unless refundToken returns a token to its bucket. Where datagrams pass, even an answered TCP query is a waste.
 	budget      *queryBudget
 	bucket      bucket
 	dialTimeout time.Duration
@@ -170,7 +181,9 @@ func (budget *queryBudget) allowStream(name bucket, isProxied bool) (permit stre
 	case passesDatagrams && timeout >= congestionTimeout:
 		return streamPermit{}, false
 	case budget.takeTokens(name, 1, streamBursts[name], streamInterval) > 0:
-		permit = streamPermit{budget: budget, bucket: name}
+		if !passesDatagrams {
+			permit = streamPermit{budget: budget, bucket: name}
+		}
 	case passesDatagrams || isProxied || name == bucketBrokerCalls:
 		return streamPermit{}, false
 	}
