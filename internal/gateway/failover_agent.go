@@ -64,8 +64,9 @@ func (exchange *agentExchange) repeatQuery(ctx context.Context, buildMessage fun
 		if query != nil {
 			exchange.all.waitForAnswers(query, 2*interval)
 		}
-		if !isDone() {
-			wait.Sleep(ctx, time.Until(retryAt))
+		// A timer that is already due can crash the race detector in a test with testing/synctest.
+		if delay := time.Until(retryAt); delay > 0 && !isDone() {
+			wait.Sleep(ctx, delay)
 		}
 	}
 	return nil
