@@ -73,6 +73,8 @@ func (mesh *Mesh) buildVerdictAnswer(subject model.IncarnationID) *ovgatev1.Verd
 		Verdict:     mesh.GetVerdict(subject),
 		Witness:     uint64(witness),
 		SilenceMs:   uint32(silence.Milliseconds()),
+
+		TransferCount: mesh.getReceivedTransferCount(subject),
 	}
 }
 
