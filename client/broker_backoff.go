@@ -11,9 +11,11 @@ const (
 	outageBackoffStep   = 2 * time.Second
 	stampedeBackoffStep = 8 * time.Second
 	maxBrokerBackoff    = 30 * time.Second
+	// backoffHedgeDelay still lets a second broker answer before the first one's timeout.
+	backoffHedgeDelay = attemptTimeout * 3 / 4
 )
 
-// brokerBackoff is the part of the pacer that spreads a stampede. While it is active, a request is not hedged, and ends with its
+// brokerBackoff is the part of the pacer that spreads a stampede. While it is active, a request is hedged late, and ends with its
 // first timeout: in a long queue, an abandoned connection costs half as many packets as a whole request. All times are values of readClock.
 type brokerBackoff struct {
 	// limit is that of the last wait, which ends at retryAt.

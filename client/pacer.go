@@ -192,7 +192,12 @@ func (budget *queryBudget) allowStream(name bucket, isProxied bool) (permit stre
 	budget.mutex.Lock()
 	defer budget.mutex.Unlock()
 	if now := readClock(); isProxied || now >= budget.slowDialEndsAt[name] {
-		permit.dialTimeout, budget.slowDialEndsAt[name] = max(attemptTimeout, timeout), now+attemptTimeout
+		permit.dialTimeout = max(attemptTimeout, timeout)
+		if name == bucketPollStreams && passesDatagrams {
+			// Until the next token, the repeated SYNs find a network that returns without UDP.
+			permit.dialTimeout = streamInterval - timerSlack
+		}
+		budget.slowDialEndsAt[name] = now + permit.dialTimeout
 	}
 	return permit, true
 }

@@ -80,6 +80,32 @@ func TestSessionContinuesAfterAnOutageInANetworkWithoutUDP(t *testing.T) {
 	}
 }
 
+// The dial repeats its SYN once a second.
+func TestSessionContinuesSoonIfTheNetworkReturnsWithoutUDP(t *testing.T) {
+	for outage := 20 * time.Second; outage < 20*time.Second+streamInterval; outage += time.Second {
+		runSubtestInBubble(t, outage.String(), func(t *testing.T) {
+			var isDown atomic.Bool
+			fleet := newFakeFleetWithOptions(t, 3, Options{FreshBrokerConnection: true, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				for network == "tcp" && isDown.Load() && ctx.Err() == nil {
+					select {
+					case <-time.After(time.Second):
+					case <-ctx.Done():
+					}
+				}
+				return dialFake(ctx, network, address)
+			}})
+			fleet.conn.monitor.passesDatagrams.Store(true)
+			isDown.Store(true)
+			time.Sleep(outage)
+			isDown.Store(false)
+			start := time.Now()
+			if fleet.gateways[0].adoptSession(); time.Since(start) > 3*time.Second/2 {
+				t.Errorf("the session continued after %s, expected at most 1.5 s", time.Since(start))
+			}
+		})
+	}
+}
+
 func TestTCPAnswerLiftsTheLimitOnQueries(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		fleet := newFakeFleet(t, 3)

@@ -161,6 +161,9 @@ func (c *connection) getTransferLimit(watch *watch, silence *silence) uint64 {
 	if conn.holder.Load().isUnconfirmed || !watch.isHolderOf(conn) || conn.failover != nil || silence.getWitnessQuorum(watch) == 0 {
 		return 0
 	}
+	if watch.transferCount > c.transferCount {
+		return 0 // A witness with an older count must not deny what another has reported.
+	}
 	return c.transferCount + 1
 }
 

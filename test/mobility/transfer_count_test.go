@@ -69,6 +69,8 @@ func TestSessionThatStayedNeedsNoSearchAfterACrash(t *testing.T) {
 		query := frame.SessionQuery{Holder: model.IncarnationID(offers[0].Incarnation), TransferLimit: limit}
 		if answer := querySessions(t, moving.Info().GatewayEndpoint, query); answer.IsBelowTransferLimit != expected {
 			t.Errorf("the answer for the limit %d is %v, expected is_below_transfer_limit=%t", limit, answer, expected)
+		} else if !expected && answer.TransferCount != witnesses.TransferCount {
+			t.Errorf("the answer %v has another transfer_count than %d", answer, witnesses.TransferCount)
 		}
 	}
 }

@@ -47,5 +47,8 @@ func TestWitnessStatesWhetherAGatewayHasTransferred(t *testing.T) {
 		if answer, err := frame.ParseSessionAnswer(witness.answerSessionQuery(query)); err != nil || answer.IsBelowTransferLimit != test.isExpected {
 			t.Errorf("%s: the answer is %v with error %v, expected is_below_transfer_limit=%t", name, answer, err, test.isExpected)
 		}
+		if count := witness.buildVerdictAnswer(query.Holder).TransferCount; count != 1 {
+			t.Errorf("%s: the answer to a verdict query states %d transfers, expected 1", name, count)
+		}
 	}
 }
