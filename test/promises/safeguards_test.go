@@ -61,7 +61,10 @@ var safeguards = map[string]safeguard{
 	"failover_time": {ruleFailoverTime, []edit{{"gateway/failover.go", "writer := startDeferrals(conn, cancel)", "writer := startDeferrals(conn, cancel)\n\ttime.Sleep(6 * time.Second)"}}},
 	// An upgrade resets the published sessions.
 	"upgrades_transfer": {ruleUpgrade, []edit{{"gateway/loop/local_transfer.go", "s.startLocalTransfer(successor, peer)", "s.failAttempt(&ovgatev1.Failure{})"}}},
-	"policy_suspension": {ruleRevocation, []edit{{"gateway/gate.go", "if g.tenants.HasSuspendedSessions() {", "if false {"}}},
+	"policy_suspension": {ruleRevocation, []edit{
+		{"gateway/gate.go", "if g.tenants.HasSuspendedSessions() &&", "if false &&"},
+		{"gateway/revocations.go", "visit(sessionSelector{kind: selectTenant, name: session.tenant})", ""},
+	}},
 	// Each gateway grants the whole limit.
 	"policy_session_limit": {ruleSessionLimit, []edit{{"control/arbiter/arbiter.go", "load.SessionCount+share.OtherSessionCount", "load.SessionCount"}}},
 	"degraded_transfer":    {ruleDegraded, []edit{{"gateway/degradation.go", "inc.planner.setPlan(planDegraded, transferPlan{isUrgent: true}, inc.getTime())", ""}}},
