@@ -6,7 +6,6 @@ import (
 	"os"
 	"sync"
 
-	"github.com/ovgate/ovgate/internal/host/datapath"
 	"github.com/ovgate/ovgate/internal/host/datapath/tap"
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -84,7 +83,7 @@ func (agent *Agent) PrepareDevice(_ context.Context, id model.VMID, port Port) e
 	}
 	setup, err := tap.Configure(tapPort.File)
 	if err != nil {
-		return fmt.Errorf("prepare the device of VM %s: %w", id, datapath.WrapInvalid(err))
+		return fmt.Errorf("prepare the device of VM %s: %w", id, tap.WrapInvalid(err))
 	}
 	file, err := tap.Duplicate(tapPort.File)
 	if err != nil {

@@ -6,6 +6,6 @@
 
 **Cause.** Every error from opening a port counted as an invalid argument. A descriptor that the kernel could not deliver counted as never sent, and a failed `TUNGETDEVNETNS` as a missing capability.
 
-**Fix.** `datapath.WrapInvalid` leaves `EMFILE`, `ENFILE`, `ENOMEM` and `ENOBUFS` unmarked, so they become `unavailable`, also in the commands for QEMU. The other two cases keep their cause. `tap.IsMissing` had the same mistake: it took a failed listing for a missing device.
+**Fix.** `tap.WrapInvalid` leaves `EMFILE`, `ENFILE`, `ENOMEM` and `ENOBUFS` unmarked, so they become `unavailable`, also in the commands for QEMU. The other two cases keep their cause. `tap.IsMissing` had the same mistake: it took a failed listing for a missing device.
 
 **Test.** `TestDescriptorShortageIsNoRefusal`.

@@ -64,7 +64,7 @@ type TAPPort tap.Config
 func (port TAPPort) Open() (Device, error) {
 	opened, err := tap.Open(tap.Config(port))
 	if err != nil {
-		return nil, WrapInvalid(err)
+		return nil, tap.WrapInvalid(err)
 	}
 	return tapDevice{opened}, nil
 }

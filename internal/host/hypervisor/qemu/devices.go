@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/host/datapath"
+	"github.com/ovgate/ovgate/internal/host/datapath/tap"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/process"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/qmp"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
@@ -36,7 +36,7 @@ func (set *Set) checkProcess(id model.VMID, record *ovgatev1.QEMURecord, running
 	}
 	deviceIndex, err := redirect.FindDevice(record.Process.Tap)
 	if err != nil {
-		return datapath.WrapInvalid(err)
+		return tap.WrapInvalid(err)
 	}
 	guest := redirect.Interface{DeviceIndex: deviceIndex}
 	if err := set.releaseDevices(id, []redirect.Interface{guest}); err != nil {
@@ -45,11 +45,11 @@ func (set *Set) checkProcess(id model.VMID, record *ovgatev1.QEMURecord, running
 	// A migration proceeds without QMP, so only an attachment is refused.
 	if record.ReceivedOffer == nil {
 		if err := qmp.CheckGreeting(record.Process.QmpSocket); err != nil {
-			return datapath.WrapInvalid(fmt.Errorf("%w; give the agent a QMP socket of its own, or start it with --libvirt", err))
+			return tap.WrapInvalid(fmt.Errorf("%w; give the agent a QMP socket of its own, or start it with --libvirt", err))
 		}
 	}
 	if err := set.checkDevice(record, guest); err != nil {
-		return datapath.WrapInvalid(err)
+		return tap.WrapInvalid(err)
 	}
 	for deadline := time.Now().Add(deviceOpenTimeout); ; {
 		setAttachedInterface(record)
@@ -176,7 +176,7 @@ func (f *Follower) requireDevice() error {
 		return err
 	}
 	if err := f.CheckInterfaces(); err != nil {
-		return datapath.WrapInvalid(err)
+		return tap.WrapInvalid(err)
 	}
 	if err := f.reconcileDevices(); err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/host/datapath"
+	"github.com/ovgate/ovgate/internal/host/datapath/tap"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/process"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
 	"github.com/ovgate/ovgate/internal/host/placement"
@@ -136,7 +136,7 @@ func (set *Set) addFollower(record *ovgatev1.QEMURecord) (*Follower, error) {
 	}
 	running, err := process.Open(int(record.Process.GetPid()))
 	if err != nil {
-		return nil, datapath.WrapInvalid(err)
+		return nil, tap.WrapInvalid(err)
 	}
 	f, err := set.newFollower(id, record, running)
 	if err != nil {
@@ -200,7 +200,7 @@ func (set *Set) newFollower(id model.VMID, record *ovgatev1.QEMURecord, running 
 	}
 	link, err := redirect.Open(interfaces, set.getRanges(), qdisc)
 	if err != nil {
-		return nil, datapath.WrapInvalid(err)
+		return nil, tap.WrapInvalid(err)
 	}
 	if !isRestored {
 		record.Version, record.ProcessStart = recordVersion, running.Start
