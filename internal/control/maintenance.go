@@ -21,6 +21,8 @@ import (
 )
 
 const (
+	// maintenanceWarningDelay is the time for which the store's maintenance fails before each warning.
+	maintenanceWarningDelay = time.Minute
 	// minTaskInterval bounds the rate at which a triggered task repeats.
 	minTaskInterval = 50 * time.Millisecond
 	verdictInterval = 250 * time.Millisecond
@@ -52,9 +54,15 @@ func (n *node) runMaintenance(ctx context.Context) {
 	group.Go(func() { repeatTask(ctx, verdictInterval, n.verdictLearned, func() { n.storeLearnedVerdicts(ctx) }) })
 	group.Go(func() { repeatTask(ctx, verdictInterval, nil, func() { n.storeStops(ctx) }) })
 	group.Go(func() {
+		warnAt := time.Now().Add(maintenanceWarningDelay)
 		repeatTask(ctx, janitorInterval, nil, func() {
-			if err := errors.Join(n.storeHostReports(ctx), n.adoptRunningGateways(ctx), n.adoptDecisions(ctx), n.removeExpired(ctx), n.renewSignatures(ctx), n.storeRotation(ctx)); err != nil {
+			err := errors.Join(n.storeHostReports(ctx), n.adoptRunningGateways(ctx), n.adoptDecisions(ctx), n.removeExpired(ctx), n.renewSignatures(ctx), n.storeRotation(ctx))
+			if err != nil && time.Now().Before(warnAt) {
 				n.logger.Debug("store maintenance postponed", "error", err)
+				return
+			}
+			if warnAt = time.Now().Add(maintenanceWarningDelay); err != nil {
+				n.logger.Warn("store maintenance keeps failing", "duration", maintenanceWarningDelay, "error", err)
 			}
 		})
 	})

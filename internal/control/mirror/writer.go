@@ -103,12 +103,16 @@ func (writer *Writer) submitRequest(request *writeRequest) error {
 }
 
 // WriteEach commits apply for each index below count, in order. Each call makes at most one write.
-// The whole is atomic if count is at most MaxWriteCount.
+// It is not atomic: a transaction ends at MaxWriteCount calls, or with the one that reaches maxGroupBytes.
 func (writer *Writer) WriteEach(ctx context.Context, count int, apply func(transaction *directory.Transaction, index int) error) error {
-	for first := 0; first < count; first += writer.MaxWriteCount() {
+	for first, end := 0, 0; first < count; first = end {
 		err := writer.Write(ctx, func(transaction *directory.Transaction) error {
-			for index := first; index < min(count, first+writer.MaxWriteCount()); index++ {
-				if err := apply(transaction, index); err != nil {
+			_, earlierBytes := transaction.Size()
+			for end = first; end < min(count, first+writer.MaxWriteCount()); end++ {
+				if _, byteCount := transaction.Size(); byteCount-earlierBytes >= maxGroupBytes {
+					break
+				}
+				if err := apply(transaction, end); err != nil {
 					return err
 				}
 			}

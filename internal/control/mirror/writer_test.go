@@ -145,3 +145,17 @@ func TestDeletionDoesNotConflictWithLocationReports(t *testing.T) {
 	}))
 	requireTombstone(t, deleter, id)
 }
+
+func TestWriteEachDividesLargeRecordsByTheirSize(t *testing.T) {
+	const recordCount = 60
+	mirror, payload := startMirror(t, storetest.Open(t)), make([]byte, 64<<10)
+	requireSuccess(t, mirror.Catalog.WriteEach(t.Context(), recordCount, func(transaction *directory.Transaction, index int) error {
+		transaction.SetRotation(fmt.Sprint(index), nil, &ovgatev1.Signed{Payload: payload, Signature: []byte{byte(index)}})
+		return nil
+	}))
+	mirror.Read(func(state *directory.State) {
+		if count := len(state.ListRotations()); count != recordCount {
+			t.Errorf("the store has %d records, expected %d", count, recordCount)
+		}
+	})
+}
