@@ -169,5 +169,8 @@ func createEmbedded(config Config, minimumRevision int64, records []backupRecord
 	}
 	// Revisions must exceed those of every earlier cluster, also one that was restored from the same
 	// or a later backup. The clock gives that order, since no cluster commits a million times a second.
-	return directory.createCluster(max(minimumRevision, time.Now().UnixMicro()), records)
+	if err := directory.createCluster(max(minimumRevision, time.Now().UnixMicro()), records); err != nil {
+		return err
+	}
+	return inheritOwner(config.DataDirectory)
 }
