@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"strconv"
 	"strings"
 	"time"
 
@@ -15,16 +16,22 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 )
 
-// trustPeriod is the time after a broker's answer for which admin requests go to it without a probe.
-const trustPeriod = time.Second
+const (
+	// trustPeriod is the time after a broker's answer for which admin requests go to it without a probe.
+	trustPeriod = time.Second
+	// comparisonTimeout bounds the search for a more complete listing than the first.
+	comparisonTimeout = 2 * time.Second
+)
 
 // Admin returns a client of the management API. Its errors are *connect.Error.
 //
 // Each call goes to a broker that has just answered, and moves to another if that broker is
 // unavailable. A mutation whose connection breaks after it was sent is not repeated: it fails
-// with connect.CodeUnknown, because it may have been committed.
+// with connect.CodeUnknown, because it may have been committed. After an answer from a broker that does not
+// hear every gateway, the next call prefers another. A listing returns the most complete of the brokers' answers.
 func (client *Client) Admin() ovgatev1connect.AdminServiceClient {
 	probe := ovgatev1connect.NewAdminServiceClient(client.brokers, placeholderURL)
 	return ovgatev1connect.NewAdminServiceClient(&adminTransport{client, probe}, placeholderURL)
@@ -37,11 +44,34 @@ type adminTransport struct {
 
 // Do implements connect.HTTPClient.
 func (transport *adminTransport) Do(request *http.Request) (*http.Response, error) {
-	ctx, pool := request.Context(), transport.client.brokers
 	body, err := io.ReadAll(request.Body)
 	if err := errors.Join(err, request.Body.Close()); err != nil {
 		return nil, err
 	}
+	best, err := transport.sendRequest(request, body)
+	if err != nil || !strings.HasPrefix(path.Base(request.URL.Path), "List") {
+		return best, err
+	}
+	// The answers of listings are buffered, so they need no Close and outlast ctx.
+	ctx, cancel := context.WithTimeout(request.Context(), comparisonTimeout)
+	defer cancel()
+	for attemptCount := 1; getUnheardCount(best) > 0 && attemptCount < len(transport.client.brokers.listBrokers()); attemptCount++ {
+		response, err := transport.sendRequest(request.WithContext(ctx), body) //nolint:bodyclose // It is buffered.
+		if err == nil && response.StatusCode == http.StatusOK && getUnheardCount(response) < getUnheardCount(best) {
+			best = response
+		}
+	}
+	return best, nil
+}
+
+func getUnheardCount(response *http.Response) int {
+	count, _ := strconv.Atoi(response.Header.Get(wire.UnheardCountHeader)) // The header is absent for zero.
+	return count
+}
+
+// sendRequest returns the answer of the first broker that is available.
+func (transport *adminTransport) sendRequest(request *http.Request, body []byte) (*http.Response, error) {
+	ctx, pool := request.Context(), transport.client.brokers
 	method := path.Base(request.URL.Path)
 	isRead := strings.HasPrefix(method, "List") || strings.HasPrefix(method, "Get") || strings.HasPrefix(method, "Check")
 	for attemptCount := 1; ; attemptCount++ {
@@ -56,8 +86,12 @@ func (transport *adminTransport) Do(request *http.Request) (*http.Response, erro
 		if err == nil && isRead {
 			response, err = bufferBody(response)
 		}
-		if err == nil && response.StatusCode != http.StatusServiceUnavailable {
-			broker.trustedUntil.Store(int64(readClock() + trustPeriod))
+		if err == nil && response.StatusCode != http.StatusServiceUnavailable && response.Header.Get(wire.RefusalHeader) == "" {
+			if getUnheardCount(response) > 0 {
+				broker.recordFailure()
+			} else {
+				broker.trustedUntil.Store(int64(readClock() + trustPeriod))
+			}
 			return response, nil
 		}
 		broker.recordFailure()

@@ -82,15 +82,15 @@ func (app *application) newStatusCommand() *cobra.Command {
 			status.Problems = append(status.Problems, listRemovedHostProblems(hosts, misplaced.Vms)...)
 			status.Problems = append(status.Problems, listPlacementProblems(selectMisplacedVMs(misplaced.Vms))...)
 			status.Problems = append(status.Problems, listServiceProblems(unserved.Services)...)
-			status.Problems = append(status.Problems, app.checkBrokers(ctx, config, identity.Brokers)...)
+			status.Problems = append(status.Problems, app.checkBrokers(ctx, config, identity.Brokers, gateways)...)
 			return app.printStatus(status, gateways)
 		}),
 	}
 }
 
-// checkBrokers returns a problem for each broker that does not serve a request. Other requests fail
+// checkBrokers returns a problem for each broker that does not serve a request, or lacks the reports of some of gateways. Other requests fail
 // over, and so hide the loss of a minority.
-func (app *application) checkBrokers(ctx context.Context, config client.Config, brokers []string) []string {
+func (app *application) checkBrokers(ctx context.Context, config client.Config, brokers []string, gateways []*ovgatev1.Gateway) []string {
 	ctx, cancel := context.WithTimeout(ctx, brokerCheckTimeout)
 	defer cancel()
 	problems := make([]string, len(brokers))
@@ -99,18 +99,38 @@ func (app *application) checkBrokers(ctx context.Context, config client.Config, 
 		single := config
 		single.Brokers = []string{broker}
 		group.Go(func() {
+			var listing *ovgatev1.ListGatewaysResponse
 			dialer, err := client.New(single, app.getClientOptions())
 			if err == nil {
 				defer dialer.Close()
 				_, err = dialer.Admin().GetIdentity(ctx, &ovgatev1.GetIdentityRequest{})
 			}
+			if err == nil {
+				// A node with a slow disk refuses this, and still issues tickets.
+				listing, _ = dialer.Admin().ListGateways(ctx, &ovgatev1.ListGatewaysRequest{})
+			}
 			if err != nil {
 				problems[index] = fmt.Sprintf("control node %s does not serve this client: %s", broker, classifyError(err).message)
+			} else if names := listUnheardGateways(listing.GetGateways(), gateways); len(names) > 0 {
+				problems[index] = fmt.Sprintf("control node %s gets no reports from these gateways: %s; check their 'controls' and the network", broker, strings.Join(names, ", "))
 			}
 		})
 	}
 	group.Wait()
 	return slices.DeleteFunc(problems, func(problem string) bool { return problem == "" })
+}
+
+// listUnheardGateways returns the names of the processes that lack a report in listing, and not in reference.
+func listUnheardGateways(listing, reference []*ovgatev1.Gateway) (names []string) {
+	const noReport = "no_recent_report"
+	for _, gateway := range listing {
+		if gateway.Reason == noReport && slices.ContainsFunc(reference, func(other *ovgatev1.Gateway) bool {
+			return other.Incarnation == gateway.Incarnation && other.Reason != noReport
+		}) {
+			names = append(names, gateway.Name)
+		}
+	}
+	return names
 }
 
 func summarizeFleet(brokers []string, gateways []*ovgatev1.Gateway, hosts []*ovgatev1.Host) fleetStatus {
@@ -142,7 +162,7 @@ func summarizeFleet(brokers []string, gateways []*ovgatev1.Gateway, hosts []*ovg
 	var unheardHosts []string
 	for _, host := range hosts {
 		status.VMCount += uint64(host.VmCount)
-		if int(host.GatewayCount) < status.GatewayCounts["ready"] {
+		if int(host.GatewayCount-host.UnreadyGatewayCount) < status.GatewayCounts["ready"] {
 			unheardHosts = append(unheardHosts, host.Name)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 )
 
 // refuseOnSlowDisk sends the callers of next to another control node while this one's disk is far slower than a majority's.
@@ -15,6 +16,7 @@ func (n *node) refuseOnSlowDisk(next http.Handler) http.Handler {
 		isExempt := request.URL.Path == ovgatev1connect.NodeServiceReportGatewayProcedure || request.URL.Path == ovgatev1connect.AdminServiceGetIdentityProcedure
 		if source := n.openStore.Load(); source != nil && !isExempt {
 			if err := source.CheckDisk(); err != nil {
+				writer.Header().Set(wire.RefusalHeader, "1")
 				_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeUnavailable, err)) // It fails only if the peer is gone.
 				return
 			}

@@ -17,7 +17,7 @@ import (
 )
 
 // ListGateways implements AdminService.
-func (server *Server) ListGateways(context.Context, *ovgatev1.ListGatewaysRequest) (*ovgatev1.ListGatewaysResponse, error) {
+func (server *Server) ListGateways(ctx context.Context, _ *ovgatev1.ListGatewaysRequest) (*ovgatev1.ListGatewaysResponse, error) {
 	response := &ovgatev1.ListGatewaysResponse{Incomplete: !server.KnowsAllGateways()}
 	var gateways []broker.Gateway
 	server.Mirror.Read(func(state *directory.State) {
@@ -40,6 +40,7 @@ func (server *Server) ListGateways(context.Context, *ovgatev1.ListGatewaysReques
 		return cmp.Or(cmp.Compare(a.Record.Registration.Name, b.Record.Registration.Name), cmp.Compare(a.Record.Generation, b.Record.Generation))
 	})
 	now := time.Now()
+	setUnheardCount(ctx, countUnheardGateways(gateways, now))
 	for _, gateway := range gateways {
 		registration, report := gateway.Record.Registration, gateway.Report
 		row := &ovgatev1.Gateway{
@@ -90,7 +91,7 @@ func (server *Server) ListLeases(context.Context, *ovgatev1.ListLeasesRequest) (
 }
 
 // ListHosts implements AdminService.
-func (server *Server) ListHosts(_ context.Context, request *ovgatev1.ListHostsRequest) (*ovgatev1.ListHostsResponse, error) {
+func (server *Server) ListHosts(ctx context.Context, request *ovgatev1.ListHostsRequest) (*ovgatev1.ListHostsResponse, error) {
 	hosts := map[string]*ovgatev1.Host{}
 	var gateways []broker.Gateway
 	server.Mirror.Read(func(state *directory.State) {
@@ -105,13 +106,18 @@ func (server *Server) ListHosts(_ context.Context, request *ovgatev1.ListHostsRe
 		}
 	})
 	now := time.Now()
+	setUnheardCount(ctx, countUnheardGateways(gateways, now))
 	for _, gateway := range gateways {
-		if gateway.CheckAvailability(now) == broker.ReasonNoReport {
+		reason := gateway.CheckAvailability(now)
+		if reason == broker.ReasonNoReport {
 			continue
 		}
 		for name := range gateway.HeardHosts {
 			if host := hosts[name]; host != nil {
 				host.GatewayCount++
+				if reason != "" {
+					host.UnreadyGatewayCount++
+				}
 			}
 		}
 	}

@@ -99,6 +99,11 @@ func (server *Server) CheckHostReboot(ctx context.Context, request *ovgatev1.Che
 		return err
 	})
 	response.AwaitedGateways = append(response.AwaitedGateways, silent...)
+	unheardCount := len(silent)
+	if reply == nil {
+		unheardCount++
+	}
+	setUnheardCount(ctx, unheardCount)
 	server.Mirror.Read(func(state *directory.State) {
 		for _, vm := range state.VMs {
 			if vm.Location.Host == request.Name || (vm.Location.State == ovgatev1.State_STATE_PAUSED && vm.Location.Source == request.Name) {
