@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -36,7 +37,10 @@ func (n *node) checkControlRemoval(ctx context.Context, request *ovgatev1.Remove
 		running := append(source.ListRunningPeers(ctx), n.credentials.GetKeyPair().Leaf)
 		checkMajority = func(state *directory.State) error { return n.checkMajorityWithout(name, running, state) }
 	}
-	if n.mirror.Read(func(state *directory.State) { err = checkMajority(state) }); err != nil {
+	unreportedHosts := n.listUnreportedHosts()
+	if n.mirror.Read(func(state *directory.State) {
+		err = cmp.Or(checkMajority(state), state.CheckFormerControlRemoval(name, unreportedHosts))
+	}); err != nil {
 		return nil, err
 	}
 	return checkMajority, n.checkRunningControl(ctx, request)

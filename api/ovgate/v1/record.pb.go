@@ -50,8 +50,10 @@ type Record struct {
 	Body isRecord_Body `protobuf_oneof:"body"`
 	// Set for an overlay. It is outside Overlay because the API must not list it.
 	AdmissionHint string `protobuf:"bytes,10,opt,name=admission_hint,json=admissionHint,proto3" json:"admission_hint,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set while a restore awaits the hosts' reports: the backup's control nodes that are no members of the restored store.
+	FormerControls []string `protobuf:"bytes,410,rep,name=former_controls,json=formerControls,proto3" json:"former_controls,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -285,6 +287,13 @@ func (x *Record) GetAdmissionHint() string {
 		return x.AdmissionHint
 	}
 	return ""
+}
+
+func (x *Record) GetFormerControls() []string {
+	if x != nil {
+		return x.FormerControls
+	}
+	return nil
 }
 
 type isRecord_Body interface {
@@ -565,8 +574,10 @@ type UnregisteredVM struct {
 	Address        string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Host           string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	ReportedUnixMs int64  `protobuf:"varint,5,opt,name=reported_unix_ms,json=reportedUnixMs,proto3" json:"reported_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The host has deleted the VM. The record then has no VNI and no address, and only keeps the ID from an import.
+	Deleted       bool `protobuf:"varint,410,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UnregisteredVM) Reset() {
@@ -632,6 +643,13 @@ func (x *UnregisteredVM) GetReportedUnixMs() int64 {
 		return x.ReportedUnixMs
 	}
 	return 0
+}
+
+func (x *UnregisteredVM) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
 }
 
 type StoredVM struct {
@@ -1063,7 +1081,7 @@ var File_ovgate_v1_record_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x1aovgate/v1/revocation.proto\x1a\x14ovgate/v1/node.proto\x1a\x17ovgate/v1/tenancy.proto\"\x9e\t\n" +
+	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x1aovgate/v1/revocation.proto\x1a\x14ovgate/v1/node.proto\x1a\x17ovgate/v1/tenancy.proto\"\xc8\t\n" +
 	"\x06Record\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x11.ovgate.v1.TenantH\x00R\x06tenant\x12.\n" +
 	"\aoverlay\x18\x02 \x01(\v2\x12.ovgate.v1.OverlayH\x00R\aoverlay\x12.\n" +
@@ -1090,7 +1108,8 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"usageIndex\x12$\n" +
 	"\fusage_totals\x18\xad\x02 \x01(\fH\x00R\vusageTotals\x12%\n" +
 	"\x0eadmission_hint\x18\n" +
-	" \x01(\tR\radmissionHintB\x06\n" +
+	" \x01(\tR\radmissionHint\x12(\n" +
+	"\x0fformer_controls\x18\x9a\x03 \x03(\tR\x0eformerControlsB\x06\n" +
 	"\x04body\"=\n" +
 	"\x0fTokenRevocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1100,13 +1119,14 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\rsecret_sha256\x18\x02 \x01(\fR\fsecretSha256\x129\n" +
 	"\x18restricted_secret_sha256\x18\xac\x02 \x01(\fR\x16restrictedSecretSha256\x12(\n" +
 	"\x0fancestor_tokens\x18\x90\x03 \x03(\tR\x0eancestorTokens\x12\"\n" +
-	"\fis_withdrawn\x18\x91\x03 \x01(\bR\visWithdrawn\"\x8a\x01\n" +
+	"\fis_withdrawn\x18\x91\x03 \x01(\bR\visWithdrawn\"\xa5\x01\n" +
 	"\x0eUnregisteredVM\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03vni\x18\x02 \x01(\rR\x03vni\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12(\n" +
-	"\x10reported_unix_ms\x18\x05 \x01(\x03R\x0ereportedUnixMs\"\xf2\x02\n" +
+	"\x10reported_unix_ms\x18\x05 \x01(\x03R\x0ereportedUnixMs\x12\x19\n" +
+	"\adeleted\x18\x9a\x03 \x01(\bR\adeleted\"\xf2\x02\n" +
 	"\bStoredVM\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x10\n" +

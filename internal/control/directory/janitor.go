@@ -78,7 +78,7 @@ func (janitor *Janitor) FindExpired(state *State, now time.Time) (mutations []Mu
 	reportedSince := map[*ovgatev1.UnregisteredVM]time.Time{}
 	for id, vm := range state.unregistered.byID {
 		reportedSince[vm] = getFirstObservation(janitor.reportedSince, vm, now)
-		if now.Sub(reportedSince[vm]) >= unregisteredRetention {
+		if age := now.Sub(reportedSince[vm]); age >= unregisteredRetention || (vm.Deleted && age >= tombstoneRetention) {
 			mutations = append(mutations, newDeletion(state, vmKey+id))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/feed"
@@ -95,6 +96,22 @@ func (state *State) CheckPortQuarantine(quarantine time.Duration) error {
 
 // AwaitsHostReports reports whether a host may not have reported its VMs since a restore.
 func (state *State) AwaitsHostReports() bool { return state.GetEntry(hostReportsKey).Record != nil }
+
+// RecordFormerControls follows RecordRestore, with the control nodes that the restore has left out.
+func (transaction *Transaction) RecordFormerControls(names []string) {
+	record := proto.CloneOf(transaction.GetEntry(hostReportsKey).Record)
+	record.FormerControls = names
+	transaction.setRecord(hostReportsKey, record)
+}
+
+// CheckFormerControlRemoval fails while a host's only proof of a migration since the backup may be a placement that the named node has signed.
+func (state *State) CheckFormerControlRemoval(name string, unreportedHosts []string) error {
+	if len(unreportedHosts) == 0 || !slices.Contains(state.GetEntry(hostReportsKey).Record.GetFormerControls(), name) {
+		return nil
+	}
+	return NewError(connect.CodeFailedPrecondition, "the signatures of the former control node %q prove where VMs have moved since the backup, and these hosts have not reported since the restore: %s; "+
+		"give their agents the new 'controls', or remove those hosts first", name, joinFirst(unreportedHosts, ", "))
+}
 
 // RecordHostReports ends AwaitsHostReports.
 func (transaction *Transaction) RecordHostReports() { transaction.deleteIfPresent(hostReportsKey) }

@@ -57,8 +57,11 @@ func (transaction *Transaction) RecordUnregisteredVM(claim model.Claim, now time
 	stored := transaction.unregistered.byID[id]
 	isOwn := stored.GetHost() == claim.Sender
 	switch {
-	case claim.Location.State == model.StateDeleted && isOwn:
+	case claim.Location.State == model.StateDeleted && isOwn && claim.IsStop:
 		transaction.setRecord(vmKey+id, nil)
+	case claim.Location.State == model.StateDeleted && isOwn && !stored.Deleted:
+		// A tombstone would let any host end the sessions of a VM that the store lacks.
+		transaction.setRecord(vmKey+id, &ovgatev1.Record{Body: &ovgatev1.Record_UnregisteredVm{UnregisteredVm: &ovgatev1.UnregisteredVM{Id: id, Host: claim.Sender, Deleted: true}}})
 	case claim.Location.State == model.StateDeleted, !claim.Address.Is4():
 	case isOwn && now.Sub(time.UnixMilli(stored.ReportedUnixMs)).Abs() < unregisteredRenewalAge:
 	case isOwn || transaction.unregistered.countByHost[claim.Sender] < maxUnregisteredCount:

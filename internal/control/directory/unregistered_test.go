@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -24,10 +27,14 @@ func TestUnregisteredVMsAreBoundedAndExpire(t *testing.T) {
 	requireCount(maxUnregisteredCount)
 	claims[0].Location.State = model.StateDeleted
 	transaction.RecordUnregisteredVM(claims[0], now)
-	requireCount(maxUnregisteredCount - 1)
+	requireCount(maxUnregisteredCount)
 
 	janitor := NewJanitor(time.Minute, time.Hour)
 	janitor.FindExpired(transaction.State, now)
+	for _, mutation := range janitor.FindExpired(transaction.State, now.Add(tombstoneRetention)) {
+		requireCode(t, "expire the deletion", transaction.Apply(mutation), success)
+	}
+	requireCount(maxUnregisteredCount - 1)
 	now = now.Add(unregisteredRetention)
 	transaction.RecordUnregisteredVM(claims[1], now)
 	for _, mutation := range janitor.FindExpired(transaction.State, now) {
@@ -43,4 +50,17 @@ func TestSuspendedUnregisteredVMKeepsItsAddress(t *testing.T) {
 	if !transaction.unregistered.hasAddress(1, address) {
 		t.Errorf("the address %s is free", address)
 	}
+}
+
+func TestDeletedUnregisteredVMFreesItsAddressButNotItsID(t *testing.T) {
+	transaction, _ := newVMTransaction(t)
+	claim := model.Claim{Sender: "a", VNI: 1, Address: netip.MustParseAddr("10.0.0.99"), Location: model.Location{VM: model.NewVMID(), State: model.StateRunning}}
+	transaction.RecordUnregisteredVM(claim, time.Now())
+	claim.Location.State = model.StateDeleted
+	transaction.RecordUnregisteredVM(claim, time.Now())
+	if transaction.unregistered.hasAddress(1, claim.Address) {
+		t.Errorf("the address %s is in use", claim.Address)
+	}
+	_, _, err := transaction.CreateVM(&ovgatev1.VM{Name: "db", Overlay: "net", Id: claim.Location.VM.String()})
+	requireCode(t, "import", err, connect.CodeFailedPrecondition)
 }

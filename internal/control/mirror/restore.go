@@ -17,6 +17,7 @@ import (
 // and deletes the control nodes other than members, which would count in verdict quorums.
 func ReviseBackup(values map[string][]byte, members []store.Member) error {
 	state := directory.NewState()
+	var formerControls []string
 	for storeKey, value := range values {
 		key, isRecord := strings.CutPrefix(storeKey, keyPrefix)
 		if !isRecord {
@@ -29,6 +30,7 @@ func ReviseBackup(values map[string][]byte, members []store.Member) error {
 		node := record.GetNode().GetRegistration()
 		if node.GetRole() == ovgatev1.Role_ROLE_CONTROL && !slices.ContainsFunc(members, func(member store.Member) bool { return member.Name == node.Name }) {
 			delete(values, storeKey)
+			formerControls = append(formerControls, node.Name)
 			continue
 		}
 		state.SetEntry(key, directory.Entry{Record: record})
@@ -37,6 +39,7 @@ func ReviseBackup(values map[string][]byte, members []store.Member) error {
 	if err := transaction.RecordRestore(time.Now()); err != nil {
 		return err
 	}
+	transaction.RecordFormerControls(formerControls)
 	for _, change := range transaction.Rollback() {
 		value, err := proto.Marshal(change.Current.Record)
 		if err != nil {
