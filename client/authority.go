@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/pki"
 	"github.com/ovgate/ovgate/internal/net/admission"
@@ -64,6 +66,19 @@ func (client *Client) fetchSuccessor(ctx context.Context) *pki.Verifier {
 	if failure != nil {
 		return nil
 	}
+	return client.verifySuccessor(response)
+}
+
+// decodeStapledSuccessor is fetchSuccessor for the replacements that a gateway sends in the handshake of a reattachment.
+func (client *Client) decodeStapledSuccessor(state tls.ConnectionState) *pki.Verifier {
+	response := &ovgatev1.GetAuthorityResponse{}
+	if proto.Unmarshal(state.OCSPResponse, response) != nil {
+		return nil
+	}
+	return client.verifySuccessor(response)
+}
+
+func (client *Client) verifySuccessor(response *ovgatev1.GetAuthorityResponse) *pki.Verifier {
 	rotations := slices.DeleteFunc(response.Rotations, func(signed *ovgatev1.Signed) bool {
 		signer, err := x509.ParseCertificate(signed.GetCertificate())
 		return err != nil || client.verifier.CheckRevocation(signer) != nil

@@ -209,6 +209,11 @@ func (conn *Conn) verifyHolder(ctx context.Context, expected *holder, state tls.
 		err = verify(rotation.verifier)
 	}
 	if err != nil {
+		if successor := conn.client.decodeStapledSuccessor(state); successor != nil {
+			err = verify(successor)
+		}
+	}
+	if err != nil {
 		if successor := conn.client.fetchSuccessor(ctx); successor != nil {
 			err = verify(successor)
 		}

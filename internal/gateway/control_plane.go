@@ -35,6 +35,7 @@ func (inc *incarnation) newFeedHandler() feed.Handler {
 		TokenRevocation:        func(name string) { inc.gate.revokeToken(name, inc.getTime()) },
 		SessionRevocation:      func(revocation *ovgatev1.SessionRevocation) { inc.gate.revokeSessions(revocation, inc.getTime()) },
 		RevocationClock:        inc.gate.advanceRevocationClock,
+		Rotation:               inc.rotations.addRotation,
 		Tenant:                 inc.gate.tenants.ApplyRecord,
 		Location:               func(location model.Location) { inc.locations.applyLocation(location) },
 		ControlNames:           func(names map[string]bool) { inc.mesh.RemoveUnlistedControls(names) },

@@ -23,6 +23,12 @@ func (inc *incarnation) newClientTLS() *tls.Config {
 	config.SessionTicketsDisabled = false
 	config.WrapSession = inc.sealTLSSession
 	config.UnwrapSession = inc.openTLSSession
+	config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		if frame.IsAttachName(hello.ServerName) {
+			return inc.rotations.stapleRotations(inc.credentials.GetKeyPair(), inc.credentials.CAPEM())
+		}
+		return inc.credentials.GetKeyPair(), nil
+	}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if err := inc.admitResumption(hello); err != nil {
 			return nil, err

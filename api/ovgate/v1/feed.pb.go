@@ -575,6 +575,7 @@ type FeedRecord struct {
 	//	*FeedRecord_TokenRevocation
 	//	*FeedRecord_SessionRevocation
 	//	*FeedRecord_LastRevocationUnixUs
+	//	*FeedRecord_Rotation
 	//	*FeedRecord_Tenant
 	//	*FeedRecord_RevocationList
 	//	*FeedRecord_ReleasedPort
@@ -731,6 +732,15 @@ func (x *FeedRecord) GetLastRevocationUnixUs() int64 {
 	return 0
 }
 
+func (x *FeedRecord) GetRotation() *Signed {
+	if x != nil {
+		if x, ok := x.Body.(*FeedRecord_Rotation); ok {
+			return x.Rotation
+		}
+	}
+	return nil
+}
+
 func (x *FeedRecord) GetTenant() *TenantRecord {
 	if x != nil {
 		if x, ok := x.Body.(*FeedRecord_Tenant); ok {
@@ -841,6 +851,11 @@ type FeedRecord_LastRevocationUnixUs struct {
 	LastRevocationUnixUs int64 `protobuf:"varint,410,opt,name=last_revocation_unix_us,json=lastRevocationUnixUs,proto3,oneof"`
 }
 
+type FeedRecord_Rotation struct {
+	// A signed Authorities.
+	Rotation *Signed `protobuf:"bytes,411,opt,name=rotation,proto3,oneof"`
+}
+
 type FeedRecord_Tenant struct {
 	Tenant *TenantRecord `protobuf:"bytes,300,opt,name=tenant,proto3,oneof"`
 }
@@ -892,6 +907,8 @@ func (*FeedRecord_TokenRevocation) isFeedRecord_Body() {}
 func (*FeedRecord_SessionRevocation) isFeedRecord_Body() {}
 
 func (*FeedRecord_LastRevocationUnixUs) isFeedRecord_Body() {}
+
+func (*FeedRecord_Rotation) isFeedRecord_Body() {}
 
 func (*FeedRecord_Tenant) isFeedRecord_Body() {}
 
@@ -1152,7 +1169,7 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12/\n" +
-	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xf0\a\n" +
+	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xa2\b\n" +
 	"\n" +
 	"FeedRecord\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.ovgate.v1.NodeRecordH\x00R\x04node\x12-\n" +
@@ -1168,7 +1185,8 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\x06access\x18\x14 \x01(\v2\x17.ovgate.v1.AccessRecordH\x00R\x06access\x12+\n" +
 	"\x10token_revocation\x18< \x01(\tH\x00R\x0ftokenRevocation\x12N\n" +
 	"\x12session_revocation\x18\x90\x03 \x01(\v2\x1c.ovgate.v1.SessionRevocationH\x00R\x11sessionRevocation\x128\n" +
-	"\x17last_revocation_unix_us\x18\x9a\x03 \x01(\x03H\x00R\x14lastRevocationUnixUs\x122\n" +
+	"\x17last_revocation_unix_us\x18\x9a\x03 \x01(\x03H\x00R\x14lastRevocationUnixUs\x120\n" +
+	"\brotation\x18\x9b\x03 \x01(\v2\x11.ovgate.v1.SignedH\x00R\brotation\x122\n" +
 	"\x06tenant\x18\xac\x02 \x01(\v2\x17.ovgate.v1.TenantRecordH\x00R\x06tenant\x12<\n" +
 	"\x0frevocation_list\x18\x15 \x01(\v2\x11.ovgate.v1.SignedH\x00R\x0erevocationList\x12>\n" +
 	"\rreleased_port\x18\x16 \x01(\v2\x17.ovgate.v1.ReleasedPortH\x00R\freleasedPort\x12'\n" +
@@ -1248,19 +1266,20 @@ var file_ovgate_v1_feed_proto_depIdxs = []int32{
 	16, // 14: ovgate.v1.FeedRecord.publication:type_name -> ovgate.v1.PublicationRecord
 	9,  // 15: ovgate.v1.FeedRecord.access:type_name -> ovgate.v1.AccessRecord
 	17, // 16: ovgate.v1.FeedRecord.session_revocation:type_name -> ovgate.v1.SessionRevocation
-	18, // 17: ovgate.v1.FeedRecord.tenant:type_name -> ovgate.v1.TenantRecord
-	12, // 18: ovgate.v1.FeedRecord.revocation_list:type_name -> ovgate.v1.Signed
-	19, // 19: ovgate.v1.FeedRecord.released_port:type_name -> ovgate.v1.ReleasedPort
-	16, // 20: ovgate.v1.FeedRecord.named_publication:type_name -> ovgate.v1.PublicationRecord
-	20, // 21: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
-	12, // 22: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
-	0,  // 23: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
-	4,  // 24: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
-	24, // [24:25] is the sub-list for method output_type
-	23, // [23:24] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	12, // 17: ovgate.v1.FeedRecord.rotation:type_name -> ovgate.v1.Signed
+	18, // 18: ovgate.v1.FeedRecord.tenant:type_name -> ovgate.v1.TenantRecord
+	12, // 19: ovgate.v1.FeedRecord.revocation_list:type_name -> ovgate.v1.Signed
+	19, // 20: ovgate.v1.FeedRecord.released_port:type_name -> ovgate.v1.ReleasedPort
+	16, // 21: ovgate.v1.FeedRecord.named_publication:type_name -> ovgate.v1.PublicationRecord
+	20, // 22: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
+	12, // 23: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
+	0,  // 24: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
+	4,  // 25: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
+	25, // [25:26] is the sub-list for method output_type
+	24, // [24:25] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_feed_proto_init() }
@@ -1286,6 +1305,7 @@ func file_ovgate_v1_feed_proto_init() {
 		(*FeedRecord_TokenRevocation)(nil),
 		(*FeedRecord_SessionRevocation)(nil),
 		(*FeedRecord_LastRevocationUnixUs)(nil),
+		(*FeedRecord_Rotation)(nil),
 		(*FeedRecord_Tenant)(nil),
 		(*FeedRecord_RevocationList)(nil),
 		(*FeedRecord_ReleasedPort)(nil),

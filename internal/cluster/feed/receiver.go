@@ -160,6 +160,8 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 		callHandler(receiver.handler.SessionRevocation, body.SessionRevocation)
 	case *ovgatev1.FeedRecord_LastRevocationUnixUs:
 		receiver.lastRevocationUnixUs = body.LastRevocationUnixUs
+	case *ovgatev1.FeedRecord_Rotation:
+		callHandler(receiver.handler.Rotation, body.Rotation)
 	case *ovgatev1.FeedRecord_Tenant:
 		callHandler(receiver.handler.Tenant, body.Tenant)
 	case *ovgatev1.FeedRecord_HostRemoval:

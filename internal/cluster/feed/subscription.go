@@ -72,6 +72,8 @@ type Handler struct {
 	OverlayRevisionChanged func()
 	// RevocationClock receives the time of the store's last SessionRevocation, after every record of that revocation.
 	RevocationClock func(unixUs int64)
+	// Rotation receives each signed Authorities.
+	Rotation func(*ovgatev1.Signed)
 	// Drain receives the state of every gateway node.
 	Drain func(*ovgatev1.Drain)
 	// DrainAbsence names a gateway node whose state a snapshot lacks, before that snapshot counts as contact.

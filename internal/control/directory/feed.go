@@ -52,6 +52,8 @@ func newFeedRecord(entry Entry) *ovgatev1.FeedRecord {
 		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_SessionRevocation{SessionRevocation: body.SessionRevocation}}
 	case *ovgatev1.Record_LastRevocationUnixUs:
 		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_LastRevocationUnixUs{LastRevocationUnixUs: body.LastRevocationUnixUs}}
+	case *ovgatev1.Record_Authorities:
+		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Rotation{Rotation: body.Authorities}}
 	case *ovgatev1.Record_Tombstone:
 		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Location{Location: body.Tombstone}}
 	case *ovgatev1.Record_Node:
