@@ -228,9 +228,9 @@ type endMode uint8
 const (
 	// endByFailure sends End once. A gateway with a verdict may still relay on the losing side of a partition.
 	endByFailure endMode = iota
-	// endByResult leaves End to the kernel's retransmissions, as the confirmation of the gateway's result.
+	// endByResult sends End as the confirmation of the gateway's result, and repeats it on a new connection if the gateway has asked for that.
 	endByResult
-	// endByAbort also repeats End on a new connection, so that the gateway resets the guest.
+	// endByAbort repeats End until it is confirmed, so that the gateway resets the guest.
 	endByAbort
 )
 
@@ -246,6 +246,11 @@ func (conn *Conn) endSession(failure *Error, mode endMode) {
 	// The Opened frame of an aborted dial may be on its way.
 	mayHold := canReattach || (mode == endByAbort && !conn.isOpened && conn.heardAt != 0)
 	sendsEnd := mayHold && c.state != stateLost
+	needsConfirmation := mayHold && mode != endByFailure && !c.end.isComplete()
+	if needsConfirmation {
+		c.end.changed = make(chan struct{}, 1)
+	}
+	conn.reattachment.unanswered.closeConnections()
 	conn.writable.Broadcast()
 	conn.mutex.Unlock()
 
@@ -253,6 +258,9 @@ func (conn *Conn) endSession(failure *Error, mode endMode) {
 	isSent := sendsEnd && c.sendEnd()
 	if (isSent && canReattach && mode != endByFailure) || failure == nil {
 		c.enableOrderlyClose()
+	}
+	if needsConfirmation {
+		c.confirmEnd(isSent, mode)
 	}
 	conn.publishResult(failure)
 	if state.cancel != nil {
@@ -262,9 +270,7 @@ func (conn *Conn) endSession(failure *Error, mode endMode) {
 	if state.previous != nil {
 		state.previous.transport.Close()
 	}
-	if canReattach && mode == endByAbort {
-		c.confirmAbort(isSent)
-	} else {
+	if !needsConfirmation {
 		c.transport.Close()
 	}
 	close(conn.done)

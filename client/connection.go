@@ -75,8 +75,9 @@ type connection struct {
 	// isSilent is set while the monitor watches the connection. Input does not clear it before distrustedUntil.
 	isSilent        bool
 	distrustedUntil time.Duration
-	// hasResult is set once the gateway has sent Reset or End, also after the session's abort.
-	hasResult bool
+	// hasDisconnected is set once the receiving goroutine has seen the end of the connection.
+	hasDisconnected bool
+	end             endConfirmation
 	// transferCount is that of the last Witnesses frame.
 	transferCount uint64
 	// ackedOffset is the offset in the last Ack frame, and statedLimit the credit limit in the Attach frame.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -43,6 +44,8 @@ var (
 type reattachment struct {
 	// previous is nil, or the last attached connection while a later one attaches. Its RST would start the gateway's short timeout.
 	previous *connection
+	// unanswered stay open for as long as previous.
+	unanswered unansweredConnections
 	// cancel is nil unless an attempt runs.
 	cancel           context.CancelFunc
 	counter          uint64
@@ -147,6 +150,7 @@ func (c *connection) replaceConnection(ctx context.Context, gateway *holder) err
 		next.transport.Close()
 		return errRecovered
 	}
+	conn.reattachment.unanswered.addIfUnanswered(c)
 	c.markLost()
 	conn.reattachment.startedAt = cmp.Or(conn.reattachment.startedAt, conn.heardAt)
 	conn.mutex.Unlock()
@@ -163,6 +167,8 @@ func (c *connection) replaceConnection(ctx context.Context, gateway *holder) err
 		obsolete = next
 	case state.previous == nil:
 		state.previous, obsolete = c, nil
+	case slices.Contains(state.unanswered, c):
+		obsolete = nil
 	}
 	if obsolete != next {
 		conn.current, conn.heartbeatSource = next, heartbeatsInFrames
@@ -228,6 +234,7 @@ func (c *connection) sendAttach() error {
 	conn.mutex.Lock()
 	conn.reattachment.counter++
 	attach := &ovgatev1.Attach{SessionId: conn.id, Counter: conn.reattachment.counter, Download: conn.download.State(), Failover: conn.describeFailover(c.peer)}
+	attach.KeepsConnection = conn.reattachment.unanswered.hasCapacity()
 	c.attach, c.statedLimit = attach, conn.download.CreditLimit()
 	conn.mutex.Unlock()
 	if err := frame.SignAttach(attach, c.tls.ConnectionState(), conn.client.getAttachKey()); err != nil {
@@ -259,6 +266,7 @@ func (c *connection) handleAttached(payload []byte) ([]byte, error) {
 	}
 	state := &conn.reattachment
 	go c.replayStream(state.previous)
+	state.unanswered.closeConnections()
 	c.state, c.attach, conn.gatewayTimeoutMillis = stateReplaying, nil, attached.ClientTimeoutMs
 	state.previous, state.backoff, state.retryAt, state.startedAt = nil, 0, 0, 0
 	conn.monitor.clearBrokerBackoff() // The network has returned.

@@ -44,7 +44,7 @@ Both send the same RST. The choices for the gateway's wait:
 
 Open sessions rank above timely resets. The last option also frees the descriptor and the socket's buffers, and needs no injected ACK. For a process that still runs, such as `forward`, an abort during an outage is delivered on a new connection afterwards.
 
-A client must never reset a connection on which the gateway may still count, because that starts the 10 s. It therefore keeps the previous socket open until Attached arrives. If it misses Attached, it gives up the new connection itself, so the gateway applies the 10 s only after the client's first Ack on it.
+A client must never reset a connection on which the gateway may still count, because that starts the 10 s. It therefore keeps the previous socket open until Attached arrives. If it misses Attached, it gives up the new connection itself, so the gateway applies the 10 s only after the client's first Ack on it. [A later change](end-confirmation.md#a-rst-before-the-first-ack) made the client keep that connection too.
 
 ## A killed gateway or a middlebox
 

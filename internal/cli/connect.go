@@ -106,6 +106,7 @@ func (app *application) runConnect(ctx context.Context, target client.Target, ha
 	if err != nil {
 		return err
 	}
+	defer dialer.Close()
 	conn, err := local.Dial(ctx, dialer, target)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)

@@ -137,13 +137,17 @@ func pauseGuest(t *testing.T, fleet *duplex.Fleet, blackout time.Duration) (wait
 			t.Error(err)
 		}
 	}()
+	waitForStalledSession(t, fleet.Cluster)
+	return func() harness.Migration { return <-migrations }
+}
+
+func waitForStalledSession(t *testing.T, cluster *harness.Cluster) {
 	harness.WaitUntil(t, harness.IOTimeout, func() error {
-		if harness.SumMetric(t, fleet.GetNode("gateway-0"), "ovgate_gateway_stalled_sessions") == 0 {
+		if harness.SumMetric(t, cluster.GetNode("gateway-0"), "ovgate_gateway_stalled_sessions") == 0 {
 			return errors.New("the VM has not paused")
 		}
 		return nil
 	})
-	return func() harness.Migration { return <-migrations }
 }
 
 // The successor cannot claim before the resume, and the holder must not retire before the claim.

@@ -375,6 +375,8 @@ type Attach struct {
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// What the client has of the guest's stream.
 	Download *ReceiverState `protobuf:"bytes,4,opt,name=download,proto3" json:"download,omitempty"`
+	// The client does not close this connection before the session has ended, or a later connection has Attached.
+	KeepsConnection bool `protobuf:"varint,246,opt,name=keeps_connection,json=keepsConnection,proto3" json:"keeps_connection,omitempty"`
 	// Asks a gateway that lacks the session to recover it from the VM's agent.
 	Failover      *FailoverRequest `protobuf:"bytes,245,opt,name=failover,proto3" json:"failover,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -437,6 +439,13 @@ func (x *Attach) GetDownload() *ReceiverState {
 		return x.Download
 	}
 	return nil
+}
+
+func (x *Attach) GetKeepsConnection() bool {
+	if x != nil {
+		return x.KeepsConnection
+	}
+	return false
 }
 
 func (x *Attach) GetFailover() *FailoverRequest {
@@ -1292,13 +1301,14 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"early_data\x18\x14 \x01(\fR\tearlyData\x12\x1d\n" +
 	"\n" +
 	"attach_key\x18\x15 \x01(\fR\tattachKey\x12(\n" +
-	"\x0fallows_failover\x18\xf5\x01 \x01(\bR\x0eallowsFailover\"\xce\x01\n" +
+	"\x0fallows_failover\x18\xf5\x01 \x01(\bR\x0eallowsFailover\"\xfa\x01\n" +
 	"\x06Attach\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x124\n" +
-	"\bdownload\x18\x04 \x01(\v2\x18.ovgate.v1.ReceiverStateR\bdownload\x127\n" +
+	"\bdownload\x18\x04 \x01(\v2\x18.ovgate.v1.ReceiverStateR\bdownload\x12*\n" +
+	"\x10keeps_connection\x18\xf6\x01 \x01(\bR\x0fkeepsConnection\x127\n" +
 	"\bfailover\x18\xf5\x01 \x01(\v2\x1a.ovgate.v1.FailoverRequestR\bfailover\"\xf4\x01\n" +
 	"\x0fFailoverRequest\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\x06ticket\x12\x1f\n" +

@@ -23,7 +23,7 @@ type Presence uint8
 // The kinds of Presence.
 const (
 	PresenceUnknown Presence = iota
-	// PresenceHeld includes a frozen session, whose transfer an Attach frame cancels.
+	// PresenceHeld includes a frozen session, whose transfer an Attach frame cancels, and an unopened one, which that frame ends.
 	PresenceHeld
 	// PresenceInTransfer is a stored session that awaits its commit.
 	PresenceInTransfer
@@ -163,6 +163,9 @@ func (found FoundSession) Start(attach *ovgatev1.Attach, conn *clientleg.Conn, c
 	s.loop.runTaskAndWait(func() {
 		if err = s.machine.CheckAttach(attach.Counter); err == nil {
 			s.attachClient(leg, attach, client)
+		} else if !s.hasOpened() && !s.isRemoved() {
+			// Only a client that has given up its dial attaches before Opened.
+			s.OnClientLoss(session.LossAbort)
 		}
 	})
 	if err != nil {

@@ -121,7 +121,7 @@ func (s *relay) canTransfer() bool {
 	}
 	if s.guest == nil {
 		// A session that has failed before it opened has nothing to continue.
-		return s.machine.ToClient.LastProgress != 0
+		return s.hasOpened()
 	}
 	_, isFinal := s.guest.conn.GetInitialSequence()
 	// A second term without a grant could outrank that of a failover.

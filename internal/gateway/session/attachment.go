@@ -39,7 +39,7 @@ type attachment struct {
 	isEnabled     bool
 	// hasResult is set with result. isResultDue is set while the present connection has not been given it.
 	hasResult, isResultDue bool
-	// isUnconfirmed is set from an Attach until the client's Ack shows that it has read Attached.
+	// isUnconfirmed is set from an Attach without KeepsConnection until the client's Ack shows that it has read Attached.
 	isUnconfirmed bool
 }
 
@@ -77,7 +77,7 @@ func (s *Session) Attach(client Client, attach *ovgatev1.Attach, now time.Durati
 	s.client.Close()
 	s.client, s.isDetached, s.isAckRequested, s.hasRequestedCredit, s.isClientUnreachable = client, false, false, false, false
 	state := &s.attachment
-	state.counter, state.deadline, state.isUnconfirmed, state.isResultDue = attach.Counter, 0, true, state.hasResult
+	state.counter, state.deadline, state.isUnconfirmed, state.isResultDue = attach.Counter, 0, !attach.KeepsConnection, state.hasResult
 	if err := s.output.Rewind(attach.Download); err != nil {
 		failure := NewReset("client leg: " + err.Error())
 		s.endReattachment(failure)
@@ -124,7 +124,7 @@ func (s *Session) detachClient(loss Loss, now time.Duration) {
 }
 
 func (s *Session) startReattachTimeout(loss Loss, now time.Duration) {
-	// A client that misses Attached gives up that connection itself, and tries again.
+	// Without KeepsConnection, a client that misses Attached resets that connection itself, and tries again.
 	if state := &s.attachment; loss != LossTimeout && !state.isUnconfirmed {
 		state.loss, state.deadline = loss, now+s.account.limits.ReattachTimeout
 		s.owner.ScheduleTimer(state.deadline)
@@ -164,6 +164,9 @@ func (s *Session) endClient(failure *ovgatev1.Failure) (mustLinger bool) {
 func (s *Session) sendResultIfDue() {
 	if state := &s.attachment; state.isResultDue && !s.isDetached && s.IsFlushed() {
 		state.isResultDue = false
+		if !s.isEvicted {
+			s.owner.RequestEnd()
+		}
 		s.client.End(state.result, s.output.SentOffset())
 	}
 }

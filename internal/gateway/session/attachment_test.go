@@ -23,7 +23,7 @@ func (s *script) attachClient(client Client, download *ovgatev1.ReceiverState) {
 		return
 	}
 	s.client, s.isClientClosed, s.unreachableSince, s.queuedSize = previousConnection{}, false, 0, 0
-	s.Attach(client, &ovgatev1.Attach{Counter: counter, Download: download}, s.now)
+	s.Attach(client, &ovgatev1.Attach{Counter: counter, Download: download, KeepsConnection: s.keepsConnection}, s.now)
 }
 
 func (s *script) attachAt(offset frame.Offset, hasFin bool) {
@@ -46,6 +46,10 @@ func TestReattachmentScripts(t *testing.T) {
 		"each RST starts that wait again":    {open + "rst 9s attach ack rst 9s attach ack 24h => Open"},
 		"a missed Attached frame is no kill": {open + "attach rst 59m => Open", "attach ack rst 10s => keep:client_timeout guest-rst release:client_reset Closed"},
 		"a kernel timeout is an outage":      {open + "timed-out 59m attach 24h => Open"},
+		"a kill before Attached waits for ReattachTimeout": {
+			open + "keeps-connection timed-out attach rst 9900ms => Open", "100ms => keep:client_timeout guest-rst release:client_reset Closed",
+		},
+		"a sleep before Attached does not": {open + "keeps-connection attach unreachable 59m attach 24h => Open"},
 		"a sleep with pending output": {
 			open + "unreachable guest-data 1m guest-data 58m59s => data Open", "1s => keep:client_timeout guest-rst release:client_timeout Closed",
 		},
@@ -77,6 +81,18 @@ func TestReattachmentScripts(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) { runLines(t, lines) })
+	}
+}
+
+// An evicted session ends by itself, so its clients need not all connect again to confirm that.
+func TestOnlyAKeptResultRequestsEnd(t *testing.T) {
+	for steps, expected := range map[string]int{
+		"reattachable fail": 1, "reattachable fail attach": 2, "reattachable fin guest-fin ack-all guest-closed": 1, "reattachable evict": 0, "reattachable stop": 0, "fail": 0,
+	} {
+		s := newScript()
+		if s.runSteps(t, "connected "+steps); s.endRequestCount != expected {
+			t.Errorf("%q requests End %d times, expected %d", steps, s.endRequestCount, expected)
+		}
 	}
 }
 

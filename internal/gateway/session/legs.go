@@ -69,6 +69,8 @@ type Owner interface {
 	AdmitOutput(size int) int
 	// RequestCredit asks a client that has frames to take size more bytes, whether or not they are read.
 	RequestCredit(size int)
+	// RequestEnd precedes a result that the session keeps until the client's End frame.
+	RequestEnd()
 	// ScheduleTimer requests a call of Session.OnTimer at due or earlier.
 	ScheduleTimer(due time.Duration)
 	// EndReattachment is called once for a session that could reattach. Unless it is nil, failure

@@ -38,11 +38,13 @@ type script struct {
 	arrivingSize, peerUnreadSize int
 	summaryCount                 int
 	requestCount                 int
+	endRequestCount              int
 	freeSessionCount             int
 
 	isPlain, isBlocked, isDraining bool
 	isGuestClosed, isClientClosed  bool
 	hasUnreadFin, isStreamEmpty    bool
+	keepsConnection                bool
 }
 
 func newScript() *script {
@@ -66,6 +68,7 @@ func (s *script) RequestAck()                    { s.recordUnless(s.isClientClos
 func (s *script) SendFin(frame.Offset)           { s.recordUnless(s.isClientClosed, "fin") }
 func (*script) SendCredit(int, int)              {}
 func (s *script) RequestCredit(int)              { s.requestCount++ }
+func (s *script) RequestEnd()                    { s.endRequestCount++ }
 func (*script) ReclaimCredit(int) bool           { return false }
 func (s *script) GetQueuedSize() int             { return s.finishQuery(s.queuedSize) }
 func (s *script) GetPeerUnreadSize() (int, bool) { return s.finishQuery(s.peerUnreadSize), false }
@@ -216,6 +219,8 @@ var events = map[string]func(*script){
 	"attach-with-all": func(s *script) { s.attachAt(s.output.SentOffset(), s.output.HasSentFin()) },
 	"attach-at-start": func(s *script) { s.attachAt(0, false) },
 	"short-fin":       func(s *script) { s.OnClientFin(make([]byte, 8), s.now) },
+
+	"keeps-connection": func(s *script) { s.keepsConnection = true },
 
 	"plain":        func(s *script) { s.isPlain = true },
 	"empty-stream": func(s *script) { s.isStreamEmpty = true },

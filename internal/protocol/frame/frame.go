@@ -30,7 +30,9 @@
 //
 // The client sends Close when it takes no more bytes. Before its Fin, that resets the guest after the preceding bytes.
 // The gateway sends End once both streams have ended and the guest has acknowledged every byte, or Reset if that
-// fails. The client's last frame is End, which confirms either result, or else aborts the session.
+// fails. The client's last frame is End, which confirms either result, or else aborts the session. The gateway answers EndAck.
+// EndRequest precedes a result that the gateway keeps until then, and a result without it needs no confirmation. A client
+// that lacks the answer repeats End after an Attach frame, also for a session whose Opened frame it has missed.
 //
 // In any other session, a close_notify alert has the meaning of the client's Close and of the gateway's End.
 // A connection that ends before the peer's Fin is then a reset of that stream.
@@ -101,6 +103,8 @@ const (
 	TypeDeferred
 	TypeDenied
 	TypeUnready
+	TypeEndRequest
+	TypeEndAck
 )
 
 // AppendHeader appends the header of a frame with payloadSize bytes.
