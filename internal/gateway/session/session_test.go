@@ -520,6 +520,12 @@ func TestScripts(t *testing.T) {
 		"a drain ends a failure's wait": {
 			"connected unreachable fail 5m draining => guest-rst vm_gone Failed", "30s => release:vm_gone Closed",
 		},
+		"a drain's client timeout includes a failure's wait": {
+			"connected draining unreachable 110s fail 9s => guest-rst vm_gone Failed", "3s => release:vm_gone Closed",
+		},
+		"a drain's client timeout includes the wait after a guest's reset": {
+			"connected draining blocked guest-data unreachable 115s guest-rst 4s => GuestReset", "3s => release:client_timeout Closed",
+		},
 		"an eviction ends a failure's wait": {
 			"connected unreachable fail 5m evict => guest-rst vm_gone Failed", "1s => release:vm_gone Closed",
 		},
