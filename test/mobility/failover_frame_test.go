@@ -76,7 +76,7 @@ func TestClosedSessionThatHasMovedIsNotRecoveredAgain(t *testing.T) {
 	_, err := session.conn.Write(frame.AppendOffset(nil, frame.TypeFin, 0))
 	requireSuccess(t, err)
 	for received := (frame.Frame{}); received.Type != frame.TypeEnd; {
-		received, err = frame.ReadControl(session.conn, frame.TypeEnd, frame.TypeFin, frame.TypeAck, frame.TypeWitnesses, frame.TypeHeartbeat)
+		received, err = frame.ReadControl(session.conn, frame.TypeEnd, frame.TypeEndRequest, frame.TypeFin, frame.TypeAck, frame.TypeWitnesses, frame.TypeHeartbeat)
 		requireSuccess(t, err)
 	}
 	retireGateway(t, cluster, "gateway-0")
