@@ -46,6 +46,9 @@ type successor struct {
 	// steps has the successor's messages after its standby. It is closed at the end of the channel.
 	steps chan ovgatev1.ReplacementStep
 
+	// sendMutex separates the messages of sendReplicas from the queued ones.
+	sendMutex sync.Mutex
+
 	mutex sync.Mutex
 	// outgoing is closed, and isClosed set, after the last message.
 	outgoing chan outgoingMessage
@@ -157,6 +160,13 @@ func (next *successor) runReplacement(ctx context.Context, listeners *sockets, r
 	inc.service.drain()
 	// A session that is still connecting moves once it is open.
 	_ = next.transferSessions(ctx, func() bool { return false })
+	if ctx.Err() != nil {
+		// The other gateways have replicated to this process until now.
+		_ = next.channel.SetWriteDeadline(time.Now().Add(retirementTimeout))
+		if err := next.sendReplicas(true); err != nil {
+			slog.Warn("the new process lacks the latest connections of other gateways", "error", err)
+		}
+	}
 	return nil
 }
 
@@ -276,11 +286,29 @@ func (next *successor) sendListeners(listeners public.Listeners) (err error) {
 			return fmt.Errorf("send the public listeners: %w", err)
 		}
 	}
+	if err := next.sendReplicas(false); err != nil {
+		return err
+	}
 	sessions := &ovgatev1.ReplacementSessions{Ids: next.inc.attachments.ListHeld()}
 	if err := next.channel.Send(&ovgatev1.ReplacementMessage{Body: &ovgatev1.ReplacementMessage_Sessions{Sessions: sessions}}); err != nil {
 		return fmt.Errorf("send the session IDs: %w", err)
 	}
 	return next.channel.Send(newStep(ovgatev1.ReplacementStep_REPLACEMENT_STEP_HANDOVER))
+}
+
+// sendReplicas passes on what this process needs to reset the clients of other gateways. isFinal is that of public.Server.ExportReplicas.
+func (next *successor) sendReplicas(isFinal bool) error {
+	if next.inc.public == nil {
+		return nil
+	}
+	next.sendMutex.Lock()
+	defer next.sendMutex.Unlock()
+	for _, replica := range next.inc.public.ExportReplicas(next.id, isFinal) {
+		if err := next.channel.Send(&ovgatev1.ReplacementMessage{Body: &ovgatev1.ReplacementMessage_Replica{Replica: replica}}); err != nil {
+			return fmt.Errorf("send the connections of gateway %s: %w", replica.Name, err)
+		}
+	}
+	return nil
 }
 
 func (next *successor) awaitStep(ctx context.Context, expected ovgatev1.ReplacementStep) error {
@@ -367,7 +395,9 @@ func (next *successor) queueMessage(message *ovgatev1.ReplacementMessage, descri
 // sendMessages drops a message that it cannot send. The transfer's timeout or receiveSteps notices that.
 func (next *successor) sendMessages() {
 	for queued := range next.outgoing {
+		next.sendMutex.Lock()
 		_ = next.channel.Send(queued.message, queued.descriptors...)
+		next.sendMutex.Unlock()
 		handover.CloseAll(queued.descriptors)
 	}
 }

@@ -236,6 +236,9 @@ func (inc *incarnation) requestListeners(ctx context.Context, listeners public.L
 		for index, port := range ports {
 			listeners[uint16(port)] = descriptors[index]
 		}
+		if err := inc.importReplica(message.GetReplica()); err != nil {
+			return err
+		}
 		if ids := message.GetSessions().GetIds(); len(ids) > 0 {
 			slices.Sort(ids)
 			inc.expectedIDs.Store(&ids)
@@ -244,6 +247,14 @@ func (inc *incarnation) requestListeners(ctx context.Context, listeners public.L
 			return nil
 		}
 	}
+}
+
+// importReplica ignores nil.
+func (inc *incarnation) importReplica(replica *ovgatev1.ReplacementReplica) error {
+	if replica == nil || inc.public == nil {
+		return nil
+	}
+	return inc.public.ImportReplica(replica)
 }
 
 // isSessionExpected reports whether the predecessor, which no longer accepts on the client port, may still have
@@ -283,6 +294,10 @@ func (inc *incarnation) receiveStores() error {
 			inc.ReportTransfer(loop.TransferRefused, inc.predecessor.getIncarnation(), nil, err)
 		case err != nil:
 			return err
+		case message.GetReplica() != nil:
+			if err := inc.importReplica(message.GetReplica()); err != nil {
+				return err
+			}
 		case !inc.adoptPublishedSession(adopter, message.GetStore(), descriptors):
 			handover.CloseAll(descriptors)
 		}

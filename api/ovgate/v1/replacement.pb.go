@@ -84,8 +84,8 @@ func (ReplacementStep) EnumDescriptor() ([]byte, []int) {
 // A gateway process replaces its predecessor on the same machine over a Unix stream socket. Each message
 // follows its size as 4 big-endian bytes, which carry the message's descriptors as SCM_RIGHTS.
 //
-//	predecessor: offer           listeners ... sessions handover           store ...  finish            store ...
-//	successor:          standby                                   serving                     finished
+//	predecessor: offer           listeners ... replica ... sessions handover           store ...  finish            store ... replica ...
+//	successor:          standby                                               serving                     finished
 //
 // The predecessor may send a refusal in place of the offer or the first listeners.
 type ReplacementMessage struct {
@@ -99,6 +99,7 @@ type ReplacementMessage struct {
 	//	*ReplacementMessage_Step
 	//	*ReplacementMessage_Store
 	//	*ReplacementMessage_Sessions
+	//	*ReplacementMessage_Replica
 	Body          isReplacementMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -204,6 +205,15 @@ func (x *ReplacementMessage) GetSessions() *ReplacementSessions {
 	return nil
 }
 
+func (x *ReplacementMessage) GetReplica() *ReplacementReplica {
+	if x != nil {
+		if x, ok := x.Body.(*ReplacementMessage_Replica); ok {
+			return x.Replica
+		}
+	}
+	return nil
+}
+
 type isReplacementMessage_Body interface {
 	isReplacementMessage_Body()
 }
@@ -237,6 +247,10 @@ type ReplacementMessage_Sessions struct {
 	Sessions *ReplacementSessions `protobuf:"bytes,7,opt,name=sessions,proto3,oneof"`
 }
 
+type ReplacementMessage_Replica struct {
+	Replica *ReplacementReplica `protobuf:"bytes,8,opt,name=replica,proto3,oneof"`
+}
+
 func (*ReplacementMessage_Refusal) isReplacementMessage_Body() {}
 
 func (*ReplacementMessage_Offer) isReplacementMessage_Body() {}
@@ -250,6 +264,8 @@ func (*ReplacementMessage_Step) isReplacementMessage_Body() {}
 func (*ReplacementMessage_Store) isReplacementMessage_Body() {}
 
 func (*ReplacementMessage_Sessions) isReplacementMessage_Body() {}
+
+func (*ReplacementMessage_Replica) isReplacementMessage_Body() {}
 
 // ReplacementOffer has these descriptors: the Unix listener, the client port for TCP and for UDP, the
 // metrics listener, and the two ends of a pipe that every process of the service holds until it exits.
@@ -446,6 +462,119 @@ func (x *ReplacementListeners) GetPorts() []uint32 {
 	return nil
 }
 
+// ReplacementReplica is the list that the predecessor keeps as the backup of another gateway. It is sent again at the predecessor's end.
+type ReplacementReplica struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	PublicAddress string                 `protobuf:"bytes,3,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
+	// The tuples of the connections that may be open, as in ConnectionUpdate.operations, without the first byte.
+	Tuples []byte `protobuf:"bytes,4,opt,name=tuples,proto3" json:"tuples,omitempty"`
+	// As in ConnectionUpdate.
+	Backups      []uint64 `protobuf:"fixed64,5,rep,packed,name=backups,proto3" json:"backups,omitempty"`
+	HasVerdict   bool     `protobuf:"varint,6,opt,name=has_verdict,json=hasVerdict,proto3" json:"has_verdict,omitempty"`
+	VerdictAgeMs uint64   `protobuf:"varint,7,opt,name=verdict_age_ms,json=verdictAgeMs,proto3" json:"verdict_age_ms,omitempty"`
+	// A live gateway has had public_address since the verdict, so the backups never take it.
+	IsSuperseded bool `protobuf:"varint,8,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	// The time for which the last ARP announcement shows that an unlisted incarnation has public_address as its own.
+	SuccessorRemainingMs uint64 `protobuf:"varint,9,opt,name=successor_remaining_ms,json=successorRemainingMs,proto3" json:"successor_remaining_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ReplacementReplica) Reset() {
+	*x = ReplacementReplica{}
+	mi := &file_ovgate_v1_replacement_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplacementReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplacementReplica) ProtoMessage() {}
+
+func (x *ReplacementReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_replacement_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplacementReplica.ProtoReflect.Descriptor instead.
+func (*ReplacementReplica) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_replacement_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReplacementReplica) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ReplacementReplica) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ReplacementReplica) GetPublicAddress() string {
+	if x != nil {
+		return x.PublicAddress
+	}
+	return ""
+}
+
+func (x *ReplacementReplica) GetTuples() []byte {
+	if x != nil {
+		return x.Tuples
+	}
+	return nil
+}
+
+func (x *ReplacementReplica) GetBackups() []uint64 {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
+func (x *ReplacementReplica) GetHasVerdict() bool {
+	if x != nil {
+		return x.HasVerdict
+	}
+	return false
+}
+
+func (x *ReplacementReplica) GetVerdictAgeMs() uint64 {
+	if x != nil {
+		return x.VerdictAgeMs
+	}
+	return 0
+}
+
+func (x *ReplacementReplica) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
+}
+
+func (x *ReplacementReplica) GetSuccessorRemainingMs() uint64 {
+	if x != nil {
+		return x.SuccessorRemainingMs
+	}
+	return 0
+}
+
 // ReplacementSessions lists the sessions whose clients may try to reattach at the shared port before they have moved.
 type ReplacementSessions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -456,7 +585,7 @@ type ReplacementSessions struct {
 
 func (x *ReplacementSessions) Reset() {
 	*x = ReplacementSessions{}
-	mi := &file_ovgate_v1_replacement_proto_msgTypes[4]
+	mi := &file_ovgate_v1_replacement_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +597,7 @@ func (x *ReplacementSessions) String() string {
 func (*ReplacementSessions) ProtoMessage() {}
 
 func (x *ReplacementSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_replacement_proto_msgTypes[4]
+	mi := &file_ovgate_v1_replacement_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +610,7 @@ func (x *ReplacementSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementSessions.ProtoReflect.Descriptor instead.
 func (*ReplacementSessions) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_replacement_proto_rawDescGZIP(), []int{4}
+	return file_ovgate_v1_replacement_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplacementSessions) GetIds() []uint64 {
@@ -495,7 +624,7 @@ var File_ovgate_v1_replacement_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_replacement_proto_rawDesc = "" +
 	"\n" +
-	"\x1bovgate/v1/replacement.proto\x12\tovgate.v1\x1a\x18ovgate/v1/transfer.proto\"\x8d\x03\n" +
+	"\x1bovgate/v1/replacement.proto\x12\tovgate.v1\x1a\x18ovgate/v1/transfer.proto\"\xc8\x03\n" +
 	"\x12ReplacementMessage\x12\x1a\n" +
 	"\arefusal\x18\x01 \x01(\tH\x00R\arefusal\x123\n" +
 	"\x05offer\x18\x02 \x01(\v2\x1b.ovgate.v1.ReplacementOfferH\x00R\x05offer\x129\n" +
@@ -503,7 +632,8 @@ const file_ovgate_v1_replacement_proto_rawDesc = "" +
 	"\tlisteners\x18\x04 \x01(\v2\x1f.ovgate.v1.ReplacementListenersH\x00R\tlisteners\x120\n" +
 	"\x04step\x18\x05 \x01(\x0e2\x1a.ovgate.v1.ReplacementStepH\x00R\x04step\x122\n" +
 	"\x05store\x18\x06 \x01(\v2\x1a.ovgate.v1.TransferMessageH\x00R\x05store\x12<\n" +
-	"\bsessions\x18\a \x01(\v2\x1e.ovgate.v1.ReplacementSessionsH\x00R\bsessionsB\x06\n" +
+	"\bsessions\x18\a \x01(\v2\x1e.ovgate.v1.ReplacementSessionsH\x00R\bsessions\x129\n" +
+	"\areplica\x18\b \x01(\v2\x1d.ovgate.v1.ReplacementReplicaH\x00R\areplicaB\x06\n" +
 	"\x04body\"\xa2\x02\n" +
 	"\x10ReplacementOffer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
@@ -517,7 +647,18 @@ const file_ovgate_v1_replacement_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12)\n" +
 	"\x10session_capacity\x18\x02 \x01(\rR\x0fsessionCapacity\",\n" +
 	"\x14ReplacementListeners\x12\x14\n" +
-	"\x05ports\x18\x01 \x03(\rR\x05ports\"'\n" +
+	"\x05ports\x18\x01 \x03(\rR\x05ports\"\xc5\x02\n" +
+	"\x12ReplacementReplica\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
+	"\x0epublic_address\x18\x03 \x01(\tR\rpublicAddress\x12\x16\n" +
+	"\x06tuples\x18\x04 \x01(\fR\x06tuples\x12\x18\n" +
+	"\abackups\x18\x05 \x03(\x06R\abackups\x12\x1f\n" +
+	"\vhas_verdict\x18\x06 \x01(\bR\n" +
+	"hasVerdict\x12$\n" +
+	"\x0everdict_age_ms\x18\a \x01(\x04R\fverdictAgeMs\x12#\n" +
+	"\ris_superseded\x18\b \x01(\bR\fisSuperseded\x124\n" +
+	"\x16successor_remaining_ms\x18\t \x01(\x04R\x14successorRemainingMs\"'\n" +
 	"\x13ReplacementSessions\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids*\xac\x01\n" +
 	"\x0fReplacementStep\x12 \n" +
@@ -540,28 +681,30 @@ func file_ovgate_v1_replacement_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_replacement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ovgate_v1_replacement_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_ovgate_v1_replacement_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_ovgate_v1_replacement_proto_goTypes = []any{
 	(ReplacementStep)(0),         // 0: ovgate.v1.ReplacementStep
 	(*ReplacementMessage)(nil),   // 1: ovgate.v1.ReplacementMessage
 	(*ReplacementOffer)(nil),     // 2: ovgate.v1.ReplacementOffer
 	(*ReplacementStandby)(nil),   // 3: ovgate.v1.ReplacementStandby
 	(*ReplacementListeners)(nil), // 4: ovgate.v1.ReplacementListeners
-	(*ReplacementSessions)(nil),  // 5: ovgate.v1.ReplacementSessions
-	(*TransferMessage)(nil),      // 6: ovgate.v1.TransferMessage
+	(*ReplacementReplica)(nil),   // 5: ovgate.v1.ReplacementReplica
+	(*ReplacementSessions)(nil),  // 6: ovgate.v1.ReplacementSessions
+	(*TransferMessage)(nil),      // 7: ovgate.v1.TransferMessage
 }
 var file_ovgate_v1_replacement_proto_depIdxs = []int32{
 	2, // 0: ovgate.v1.ReplacementMessage.offer:type_name -> ovgate.v1.ReplacementOffer
 	3, // 1: ovgate.v1.ReplacementMessage.standby:type_name -> ovgate.v1.ReplacementStandby
 	4, // 2: ovgate.v1.ReplacementMessage.listeners:type_name -> ovgate.v1.ReplacementListeners
 	0, // 3: ovgate.v1.ReplacementMessage.step:type_name -> ovgate.v1.ReplacementStep
-	6, // 4: ovgate.v1.ReplacementMessage.store:type_name -> ovgate.v1.TransferMessage
-	5, // 5: ovgate.v1.ReplacementMessage.sessions:type_name -> ovgate.v1.ReplacementSessions
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 4: ovgate.v1.ReplacementMessage.store:type_name -> ovgate.v1.TransferMessage
+	6, // 5: ovgate.v1.ReplacementMessage.sessions:type_name -> ovgate.v1.ReplacementSessions
+	5, // 6: ovgate.v1.ReplacementMessage.replica:type_name -> ovgate.v1.ReplacementReplica
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_replacement_proto_init() }
@@ -578,6 +721,7 @@ func file_ovgate_v1_replacement_proto_init() {
 		(*ReplacementMessage_Step)(nil),
 		(*ReplacementMessage_Store)(nil),
 		(*ReplacementMessage_Sessions)(nil),
+		(*ReplacementMessage_Replica)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -585,7 +729,7 @@ func file_ovgate_v1_replacement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_replacement_proto_rawDesc), len(file_ovgate_v1_replacement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

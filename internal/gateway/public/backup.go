@@ -39,6 +39,10 @@ type protectedGateway struct {
 	// updatedAt is the time of the last update, or of the verdict once isDead is set.
 	updatedAt time.Duration
 	isDead    bool
+	// hasVerdict is set with isDead, or before it if the predecessor has seen the verdict.
+	hasVerdict bool
+	// isSuperseded is set once a live gateway has address for good. Only the resetter remains then.
+	isSuperseded bool
 	// resetter is set with isDead.
 	resetter *resetter
 	// successorExpiry is the time until which an announcement shows that another incarnation has address as its own.
@@ -78,7 +82,7 @@ func (server *Server) applyUpdate(sender *mesh.Peer, update *ovgatev1.Connection
 		protected = &protectedGateway{peer: sender, address: address}
 		server.protected[sender.Incarnation] = protected
 	}
-	if protected.isDead {
+	if protected.hasVerdict || server.areReplicasFinal {
 		return nil
 	}
 	protected.updatedAt = server.config.GetTime()
@@ -118,11 +122,14 @@ func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (ad
 	server.protectedMutex.Lock()
 	defer server.protectedMutex.Unlock()
 	for id, protected := range server.protected {
-		if !protected.isDead && nodes.GetVerdict(id) != nil {
-			protected.resetter = &resetter{address: protected.address, connections: protected.takeConnections()}
+		if !protected.hasVerdict && nodes.GetVerdict(id) != nil {
+			protected.hasVerdict, protected.updatedAt = true, now
+		}
+		if !protected.isDead && protected.hasVerdict {
+			protected.resetter = &resetter{address: protected.address, connections: protected.takeConnections(), verdictTime: time.Now().Add(protected.updatedAt - now)}
 			slog.Warn("resetting the public connections of a dead gateway", "gateway", protected.peer.Name, "address", protected.address, "connection_count", len(protected.resetter.connections))
 			resetters = append(resetters, protected.resetter)
-			protected.isDead, protected.updatedAt = true, now
+			protected.isDead = true
 			protected.holderExpiry = max(protected.holderExpiry, now+firstHolderTimeout)
 		}
 		switch age := now - protected.updatedAt; {
@@ -135,8 +142,10 @@ func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (ad
 				return backup == self || nodes.IsHeard(nodes.GetPeer(model.IncarnationID(backup)))
 			})
 			isListed, isAnnounced := server.hasSuccessor(protected.peer, peers), now < protected.successorExpiry
+			protected.isSuperseded = protected.isSuperseded || isListed && age > siblingVerdictDelay
+			isListed = isListed || protected.isSuperseded
 			protected.resetter.hasSuccessor.Store(isListed || isAnnounced)
-			if isListed && (age > siblingVerdictDelay || protected.resetter.hasEnded.Load()) {
+			if isListed && protected.resetter.hasEnded.Load() {
 				delete(server.protected, id)
 			} else if !isListed && !isAnnounced && slices.Contains(protected.backups, self) && (protected.backups[holderIndex] == self || now >= protected.holderExpiry) {
 				addresses[protected.address] = true
@@ -155,7 +164,7 @@ func (server *Server) hasSuccessor(dead *mesh.Peer, peers []*mesh.Peer) bool {
 	})
 }
 
-// runTakeovers holds this gateway's address and those of dead gateways until ctx ends, and then gives them up.
+// runTakeovers holds this gateway's address and those of dead gateways until ctx ends.
 func (server *Server) runTakeovers(ctx context.Context) {
 	var nextRenewal, renewedAt time.Duration
 	var renewalErr error
@@ -186,17 +195,30 @@ func (server *Server) runTakeovers(ctx context.Context) {
 			server.withdrawClaim(renewalErr)
 		}
 		for _, next := range resetters {
-			server.workers.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, server.config.IdleClientTimeout)
+			server.resetters.Go(func() {
+				ctx, cancel := context.WithDeadline(ctx, next.verdictTime.Add(server.config.IdleClientTimeout))
 				defer cancel()
-				if err := next.run(ctx, server.config.ClientTimeout); err != nil {
-					slog.Error("public connections not reset", "address", next.address, "error", err)
-				}
+				next.run(ctx, server.config.ClientTimeout)
 			})
 		}
 	}
+}
+
+// releaseAddresses gives the addresses up once socketsClosed is closed. Until then it renews them without an announcement.
+// Those that another process of this machine may hold are left to expire.
+func (server *Server) releaseAddresses(socketsClosed <-chan struct{}) {
 	if server.sharesAddress() {
-		delete(server.keeper.held, server.address)
+		return
+	}
+	for isClosed := false; !isClosed; {
+		select {
+		case <-socketsClosed:
+			isClosed = true
+		case <-time.After(addressRenewalInterval):
+			if !server.config.Gateway.IsFenced(server.config.GetTime()) {
+				_ = server.keeper.holdAddresses(server.keeper.held) // The backups reset the clients otherwise.
+			}
+		}
 	}
 	if err := server.keeper.holdAddresses(nil); err != nil {
 		slog.Error("public addresses not removed", "error", err)

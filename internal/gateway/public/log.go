@@ -207,7 +207,7 @@ func (log *connectionLog) computeUpdateInterval(backup *backupStream, isRedundan
 // replica is a backup's copy of another gateway's connections.
 type replica struct {
 	connections map[tuple]struct{}
-	// previous holds the connections of earlier streams while the snapshot is incomplete.
+	// previous holds the connections of earlier streams, or of the predecessor, while the snapshot is incomplete.
 	previous       map[tuple]struct{}
 	stream, offset uint64
 	backups        []uint64
@@ -216,6 +216,9 @@ type replica struct {
 // takeConnections returns every connection that may be open, and leaves the replica without a list.
 func (r *replica) takeConnections() map[tuple]struct{} {
 	connections := r.connections
+	if connections == nil {
+		connections = map[tuple]struct{}{}
+	}
 	maps.Copy(connections, r.previous)
 	r.connections, r.previous = nil, nil
 	return connections

@@ -67,8 +67,10 @@ func (r *replicator) updateLog(change func(now time.Duration)) {
 	change(now)
 	confirmed, expired := r.takeDueWaiters(now)
 	// Sending under the lock keeps the updates in order.
-	for _, next := range r.log.takeUpdates(now) {
-		r.config.Mesh.Send(r.config.Mesh.GetPeer(next.peer), &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_ConnectionUpdate{ConnectionUpdate: next.update}})
+	if !r.isClosed {
+		for _, next := range r.log.takeUpdates(now) {
+			r.config.Mesh.Send(r.config.Mesh.GetPeer(next.peer), &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_ConnectionUpdate{ConnectionUpdate: next.update}})
+		}
 	}
 	r.mutex.Unlock()
 	for _, next := range confirmed {
@@ -241,5 +243,5 @@ func (r *replicator) selectBackups(peers []*mesh.Peer) (canConfirm bool) {
 	return canConfirm
 }
 
-// close refuses the waiters, and all later ones.
+// close refuses the waiters, and all later ones. It ends the updates, so that the backups repeat the resets of the remaining clients.
 func (r *replicator) close() { r.updateLog(func(time.Duration) { r.isClosed = true }) }

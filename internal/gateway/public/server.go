@@ -114,6 +114,9 @@ type Server struct {
 
 	protectedMutex sync.Mutex
 	protected      map[model.IncarnationID]*protectedGateway
+	// areReplicasFinal is set once a successor has the last version of protected.
+	areReplicasFinal bool
+	resetters        sync.WaitGroup
 }
 
 type publishedService struct {
@@ -208,15 +211,25 @@ func (server *Server) RequestReview() {
 	}
 }
 
-// Run serves until ctx ends.
-func (server *Server) Run(ctx context.Context) {
+// Run serves until ctx ends. It then keeps the public address until waitForSessions returns, since the RST of a closed socket needs it.
+func (server *Server) Run(ctx context.Context, waitForSessions func()) {
+	var takeovers sync.WaitGroup
+	socketsClosed := make(chan struct{})
+	context.AfterFunc(ctx, server.replicator.close)
 	defer server.keeper.closeSockets()
+	defer server.resetters.Wait()
+	defer takeovers.Wait()
+	defer close(socketsClosed)
+	defer waitForSessions()
 	defer server.workers.Wait()
 	defer server.synSocket.Close()
 	defer server.replicator.close()
 	defer server.listeners.poller.Close()
 	defer server.reviewServices(ctx, false)
-	server.workers.Go(func() { server.runTakeovers(ctx) })
+	takeovers.Go(func() {
+		server.runTakeovers(ctx)
+		server.releaseAddresses(socketsClosed)
+	})
 	server.workers.Go(server.captureSYNs)
 	server.workers.Go(func() { server.certificate.runReloads(ctx) })
 	server.workers.Go(server.acceptClients)

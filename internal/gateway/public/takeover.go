@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"net/netip"
@@ -18,6 +19,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/ovgate/ovgate/internal/protocol/packet"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 const (
@@ -29,6 +31,9 @@ const (
 	// A round pauses for a millisecond after each tickleBatchSize packets, so that no queue overflows.
 	tickleBatchSize     = 128
 	rawSocketBufferSize = 4 << 20
+	// rawSendBufferSize is a limit, not an allocation. A packet that waits for an ARP reply counts against it, so it exceeds
+	// the queues of a full neighbor table: 1,024 times 208 KiB by default. Lost neighbors would otherwise block all other packets.
+	rawSendBufferSize = 512 << 20
 )
 
 // enlargeReceiveBuffer exceeds net.core.rmem_max, unless the process is in a user namespace.
@@ -44,6 +49,9 @@ func openRawSocket(address netip.Addr) (*os.File, error) {
 		return nil, fmt.Errorf("open a raw socket, which needs CAP_NET_RAW: %w", err)
 	}
 	enlargeReceiveBuffer(descriptor)
+	// In a user namespace, only the first succeeds, up to net.core.wmem_max.
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, rawSendBufferSize)
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, rawSendBufferSize)
 	if err := errors.Join(
 		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_HDRINCL, 1),
 		// The route lookup must accept a source address that another gateway holds.
@@ -78,7 +86,8 @@ func openCaptureSocket(address netip.Addr) (*os.File, error) {
 // number that a RST needs. The kernel that holds the address sends that RST, unless it still has
 // the dead process's socket or its firewall drops the answer; so the resetter sends one too.
 type resetter struct {
-	address netip.Addr
+	address     netip.Addr
+	verdictTime time.Time
 	// hasSuccessor leaves the RSTs to the kernel while a live gateway has the address.
 	// That gateway may have accepted a listed tuple again, with a SYN that the resetter has not seen.
 	hasSuccessor atomic.Bool
@@ -92,11 +101,23 @@ type resetter struct {
 	unanswered map[tuple]struct{}
 }
 
-// run returns when every client has confirmed that it has no connection, or when ctx ends. After
-// clientTimeout, its rounds are as far apart as the keepalives of a live gateway.
-func (r *resetter) run(ctx context.Context, clientTimeout time.Duration) error {
+// run returns when every client has confirmed that it has no connection, or when ctx ends.
+func (r *resetter) run(ctx context.Context, clientTimeout time.Duration) {
 	defer r.hasEnded.Store(true)
-	start := time.Now()
+	for hasLogged := false; r.startRound(); hasLogged = true {
+		err := r.runRounds(ctx, clientTimeout)
+		if err != nil && !hasLogged {
+			slog.Error("public connections not reset yet", "address", r.address, "error", err)
+		}
+		if err == nil || !wait.Sleep(ctx, tickleInterval) {
+			return
+		}
+	}
+}
+
+// runRounds fails if it cannot open its sockets. From clientTimeout after the verdict on, its rounds are as far apart as the
+// keepalives of a live gateway.
+func (r *resetter) runRounds(ctx context.Context, clientTimeout time.Duration) error {
 	socket, err := openRawSocket(r.address)
 	if err != nil {
 		return err
@@ -135,7 +156,7 @@ func (r *resetter) run(ctx context.Context, clientTimeout time.Duration) error {
 		if round == fastRoundCount {
 			interval = slowTickleInterval
 		}
-		if time.Since(start) > clientTimeout {
+		if time.Since(r.verdictTime) > clientTimeout {
 			interval = max(interval, clientTimeout/keepaliveProbeCount)
 		}
 		select {
