@@ -83,8 +83,12 @@ func (p *pool) getBackendKey(member *backend) backendKey {
 	return backendKey{member.target.Location.VM, uint16(p.record.BackendPort)}
 }
 
+// findBackend returns an unshared backend for a VM that has left the service during a session's attempt.
 func (p *pool) findBackend(vm model.VMID) *backend {
-	return p.backends[slices.IndexFunc(p.backends, func(member *backend) bool { return member.target.Location.VM == vm })]
+	if index := slices.IndexFunc(p.backends, func(member *backend) bool { return member.target.Location.VM == vm }); index >= 0 {
+		return p.backends[index]
+	}
+	return &backend{}
 }
 
 // selectTargets orders the covered backends: healthy before unhealthy, then running before paused,

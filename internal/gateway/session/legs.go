@@ -51,6 +51,8 @@ type Owner interface {
 	CountNextTargets() int
 	// RenewTargets makes a published service's current backends the next ones, unless it has no other than the present one.
 	RenewTargets()
+	// SelectUnpausedTargets is RenewTargets with the paused backends last. It reports false, and changes nothing, if all others are paused.
+	SelectUnpausedTargets() bool
 	ConnectNextTarget()
 	// DiagnoseConnectTimeout explains why the present target has not answered.
 	DiagnoseConnectTimeout() *ovgatev1.Failure

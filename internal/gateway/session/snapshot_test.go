@@ -23,7 +23,7 @@ func TestSnapshotCoversEveryField(t *testing.T) {
 	rebuilt := `takenCount isClientUnreachable hasRequestedCredit attachment.isResultDue
 		streams.client streams.owner streams.account streams.isDetached streams.isAckRequested streams.windowStepAt streams.output.nextIndex streams.output.isFinLost`
 	// These are zero in a session that can move.
-	const unused = `connectDeadline isEvicted hasSilentTarget isOverdue`
+	const unused = `connectDeadline isEvicted hasSilentTarget pauseWait isOverdue`
 	for _, direction := range []string{" streams.ToGuest.", " streams.ToClient."} {
 		for _, name := range []string{"ByteCount", "LastProgress", "Receiver.offset", "Receiver.hasFin", "Receiver.Window.growth", "Receiver.Window.buffered", "Receiver.Window.unreturned"} {
 			exported += direction + name
