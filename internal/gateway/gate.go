@@ -47,7 +47,7 @@ type gateStatus struct {
 	// isTerminating is the drain of this process alone. drain is the operator's, for the whole node.
 	isTerminating bool
 	drain         *ovgatev1.Drain
-	// isReplaced is set while a successor on this machine accepts in its place. It is a drain that refuses
+	// isReplaced is set while a successor on this machine accepts in its place. By itself it refuses
 	// nothing, since only the connections that were already accepted remain.
 	isReplaced bool
 	// isDrainStored is false while the store lacks drain, after a rollback that may have undone it.
@@ -274,7 +274,7 @@ func (g *gate) addSession(request *loop.Request) error {
 	switch {
 	case !g.status.isReady:
 		return errStarting
-	case g.status.isDraining() && !g.status.isReplaced:
+	case g.status.drain.GetDraining(), g.status.isTerminating && !g.status.isReplaced:
 		return errDraining
 	case g.status.sessionCount >= g.capacity:
 		return errFull
