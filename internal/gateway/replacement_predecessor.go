@@ -33,6 +33,7 @@ var (
 	errSuccessorUnreached = errors.New("the two processes do not reach each other's cluster port over TCP; a firewall must pass it")
 	// errSuccessorFinished follows this incarnation's verdict, after which the successor waits for no finish step.
 	errSuccessorFinished = errors.New("the new process has taken over")
+	errOtherPIDNamespace = errors.New("the two processes are in different PID namespaces, so one could not kill the other if that froze with its clients' sockets")
 	errStoreQueueFull    = errors.New("the new process reads no further session")
 )
 
@@ -177,6 +178,9 @@ func (next *successor) awaitStandby(ctx context.Context, listeners *sockets, pub
 	standbyContext, cancel := context.WithTimeout(ctx, standbyTimeout+stepTimeout)
 	defer cancel()
 	defer context.AfterFunc(standbyContext, func() { channel.Close() })()
+	if channel.PeerPID == 0 {
+		return errOtherPIDNamespace
+	}
 	if err := errors.Join(inc.checkReplaceable(), inc.admitSiblings(ctx)); err != nil {
 		return err
 	}

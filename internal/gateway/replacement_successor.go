@@ -106,6 +106,8 @@ func (p *process) inheritService() error {
 		return err
 	case offer == nil || len(descriptors) < offerDescriptorCount:
 		return fmt.Errorf("process %d has sent %d descriptors, expected an offer with %d", channel.PeerPID, len(descriptors), offerDescriptorCount)
+	case channel.PeerPID == 0:
+		return errOtherPIDNamespace
 	case offer.PublicAddress != "" && (offer.PublicAddress != settings.Address || offer.PublicInterface != settings.Interface):
 		return fmt.Errorf("public-address and public-interface are %q and %q, expected %q and %q as in process %d, whose clients would lose their address",
 			settings.Address, settings.Interface, offer.PublicAddress, offer.PublicInterface, channel.PeerPID)
