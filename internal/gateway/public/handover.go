@@ -57,6 +57,10 @@ func (server *Server) Suspend(ctx context.Context) {
 	server.runTask(ctx, func() {
 		server.isSuspended.Store(true)
 		server.listeners.closeAllPorts()
+		// A SYN that only this process releases would be on no list after its exit.
+		for port := range server.listeners.closedPorts {
+			server.listeners.gatedUntil[port].Store(0)
+		}
 		clear(server.listeners.closedPorts)
 	})
 }

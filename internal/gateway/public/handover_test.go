@@ -64,3 +64,24 @@ func TestBackupTakesOverFromAMachineThatIsLostWithTwoProcesses(t *testing.T) {
 		t.Error("the backup leaves the address or the RSTs to the second process after its verdict")
 	}
 }
+
+func TestSuspendedServerReleasesNoSYN(t *testing.T) {
+	address, getTime := netip.MustParseAddr("127.0.0.1"), func() time.Duration { return time.Hour }
+	listeners, err := newListenerSet(address, 1, time.Minute, getTime)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listeners.poller.Close()
+	// The kernel chooses the socket's port, and the set knows it as port 0.
+	if err := listeners.openPort(0, getListenerFilter(false)); err != nil {
+		t.Fatal(err)
+	}
+	server := &Server{config: Config{GetTime: getTime}, listeners: listeners, tasks: make(chan func())}
+	go func() { (<-server.tasks)() }()
+	if len(server.selectServedSYNs([]heldSYN{{}})) != 1 {
+		t.Error("the server ignores a SYN for an open port")
+	}
+	if server.Suspend(t.Context()); len(server.selectServedSYNs([]heldSYN{{}})) != 0 {
+		t.Error("the suspended server would release a SYN")
+	}
+}
