@@ -120,6 +120,11 @@ func (inc *incarnation) AdmitPublicSession(request *loop.Request) bool {
 	return failure == nil
 }
 
+// HasSessionLimit implements public.Gateway.
+func (inc *incarnation) HasSessionLimit(tenant string) bool {
+	return inc.gate.tenants.HasSessionLimit(tenant)
+}
+
 // StartPublicSession implements public.Gateway.
 func (inc *incarnation) StartPublicSession(request loop.Request, descriptor int) bool {
 	err := inc.selectLoop().StartPlain(request, descriptor)

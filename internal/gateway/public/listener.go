@@ -58,26 +58,30 @@ func openListener(endpoint netip.AddrPort, clientTimeout time.Duration, filter [
 }
 
 // acceptClients runs until the listeners' poller is closed. A port has a goroutine only while it has connections.
-// An admission that waits therefore delays no other port, and the port's further clients wait in its accept queue.
+// An admission that waits for a control node has its own. The gateway counts it as a session, which bounds their number.
 func (server *Server) acceptClients() {
 	defer server.handshakes.Close()
 	var batches sync.WaitGroup
 	defer batches.Wait()
-	startBatch := func(port uint16) { batches.Go(func() { server.serveBatch(port) }) }
+	startBatch := func(port uint16) { batches.Go(func() { server.serveBatch(port, &batches) }) }
 	for raw, err := server.listeners.poller.SyscallConn(); err == nil; {
 		err = raw.Read(func(uintptr) bool { return server.listeners.takeReadyPorts(startBatch) })
 	}
 }
 
-func (server *Server) serveBatch(port uint16) {
+func (server *Server) serveBatch(port uint16, admissions *sync.WaitGroup) {
 	defer server.listeners.watchPort(port)
 	batch, err := server.listeners.acceptBatch(port)
 	var unlisted []*connection
+	service := server.findService(port)
+	mayWait := service != nil && server.config.Gateway.HasSessionLimit(service.pool.Load().record.Tenant)
 	for _, accepted := range batch {
 		accepted.isListed = server.replicator.takeHandshake(accepted.getTuple())
 		if server.isRoutedByName(port) {
 			server.startHandshake(accepted)
-		} else if admitted := server.serveClient(server.findService(port), accepted, ovgatev1.TLS_TLS_UNSPECIFIED); admitted != nil {
+		} else if mayWait {
+			admissions.Go(func() { server.serveSingleClient(service, accepted, ovgatev1.TLS_TLS_UNSPECIFIED) })
+		} else if admitted := server.serveClient(service, accepted, ovgatev1.TLS_TLS_UNSPECIFIED); admitted != nil {
 			unlisted = append(unlisted, admitted)
 		}
 	}
@@ -117,6 +121,13 @@ func (server *Server) serveClient(service *publishedService, accepted acceptedCl
 	return nil
 }
 
+// serveSingleClient is serveClient for a connection that shares no update to the backups with others.
+func (server *Server) serveSingleClient(service *publishedService, accepted acceptedClient, mode ovgatev1.TLS) {
+	if unlisted := server.serveClient(service, accepted, mode); unlisted != nil {
+		server.replicator.holdConnections([]*connection{unlisted})
+	}
+}
+
 // unlistClient follows the close of a connection without a session.
 func (server *Server) unlistClient(accepted acceptedClient) {
 	if accepted.isListed {
@@ -141,15 +152,21 @@ func (server *Server) admitClient(service *publishedService, accepted acceptedCl
 	c := &connection{server: server, service: service, descriptor: accepted.descriptor, pool: p, tuple: accepted.getTuple()}
 	c.request = p.newRequest(p.selectTargets(gateway.LocateVM, server.health, false), c)
 	c.request.Client = client
+	// The selections that follow during the admission must see this one. A request without a target is refused.
+	if len(c.request.Targets) > 0 {
+		c.backend = p.findBackend(c.request.Targets[0].Location.VM)
+		c.backend.sessionCount.Add(1)
+	}
 	if !gateway.AdmitPublicSession(&c.request) {
+		if c.backend != nil {
+			c.backend.sessionCount.Add(-1)
+		}
 		return nil
 	}
 	c.request.Plain.Preamble, c.request.Plain.Termination = accepted.input, accepted.termination
 	if publication.ProxyProtocol {
 		c.request.Plain.Preamble = append(encodeProxyHeader(client, netip.AddrPortFrom(server.address, accepted.publicPort)), accepted.input...)
 	}
-	c.backend = p.findBackend(c.request.Targets[0].Location.VM)
-	c.backend.sessionCount.Add(1)
 	return c
 }
 

@@ -88,9 +88,7 @@ func (client *namedClient) startSession(input []byte, termination *clientleg.Ter
 		return
 	}
 	accepted.input, accepted.termination = input, termination
-	if unlisted := server.serveClient(server.findNamedService(client.publication.DnsName), accepted, client.publication.Tls); unlisted != nil {
-		server.replicator.holdConnections([]*connection{unlisted})
-	}
+	server.serveSingleClient(server.findNamedService(client.publication.DnsName), accepted, client.publication.Tls)
 }
 
 // nameRouter implements admission.Router for namedClients.

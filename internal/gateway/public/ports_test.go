@@ -3,6 +3,7 @@ package public
 import (
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -27,8 +28,11 @@ func (gateway waitingGateway) AdmitPublicSession(request *loop.Request) bool {
 	return false
 }
 
-func TestWaitingAdmissionDelaysNoOtherPort(t *testing.T) {
-	address, gateway := netip.MustParseAddr("127.0.0.1"), waitingGateway{admitting: make(chan string, 2), release: make(chan struct{})}
+func (waitingGateway) HasSessionLimit(string) bool { return true }
+
+func TestWaitingAdmissionDelaysNoOtherClient(t *testing.T) {
+	const clientCount = 3 // for each port
+	address, gateway := netip.MustParseAddr("127.0.0.1"), waitingGateway{admitting: make(chan string, 2*clientCount), release: make(chan struct{})}
 	listeners, err := newListenerSet(address, 2, time.Minute, func() time.Duration { return 0 })
 	if err != nil {
 		t.Fatal(err)
@@ -54,8 +58,8 @@ func TestWaitingAdmissionDelaysNoOtherPort(t *testing.T) {
 	defer listeners.poller.Close()
 	defer listeners.closeAllPorts()
 	defer close(gateway.release)
-	for name, endpoint := range endpoints {
-		conn, err := net.Dial("tcp4", endpoint.String())
+	for _, name := range slices.Repeat([]string{"first", "second"}, clientCount) {
+		conn, err := net.Dial("tcp4", endpoints[name].String())
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -45,6 +45,8 @@ type Gateway interface {
 	LocateVM(vm model.VMID) (model.Location, bool)
 	// AdmitPublicSession counts a session, which StartPublicSession or ReleasePublicSession must follow.
 	AdmitPublicSession(request *loop.Request) bool
+	// HasSessionLimit reports whether AdmitPublicSession waits for a control node for the sessions of tenant.
+	HasSessionLimit(tenant string) bool
 	// StartPublicSession takes over descriptor, and reports whether an event loop has it.
 	StartPublicSession(request loop.Request, descriptor int) bool
 	ReleasePublicSession(request *loop.Request)

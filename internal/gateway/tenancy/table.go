@@ -130,6 +130,13 @@ func (table *Table) AddSession(name string, isNew bool) (*Account, error) {
 	return account, <-decision
 }
 
+// HasSessionLimit reports whether AddSession waits for a control node for a new session of the named tenant.
+func (table *Table) HasSessionLimit(name string) bool {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return table.getTenantLocked(name).record.MaxSessions != 0
+}
+
 // ReleaseSession ends a session of the named tenant.
 func (table *Table) ReleaseSession(name string) {
 	table.mutex.Lock()
