@@ -49,6 +49,7 @@ func (agent *Agent) restoreFollowers(ctx context.Context, config Config, credent
 	}
 	exited, err := agent.followers.RestoreFollowers()
 	if err == nil && config.Libvirt {
+		agent.followers.MaintainHostChains()
 		agent.goroutines.Go(func() { agent.followers.RecordRanges(record) })
 		agent.goroutines.Go(func() { agent.domains.Run(exited) })
 	}
@@ -145,8 +146,8 @@ func (agent followerAgent) SendConnections(id model.VMID, destination model.Host
 	})
 }
 
-func (agent followerAgent) TakeSavedConnections(id model.VMID) []byte {
-	return agent.state.TakeConnections(id)
+func (agent followerAgent) GetSavedConnections(id model.VMID) []byte {
+	return agent.state.PeekConnections(id)
 }
 
 func (agent followerAgent) AddConnections(id model.VMID, connections []byte) error {
