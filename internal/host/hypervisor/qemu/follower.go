@@ -205,6 +205,7 @@ func (f *Follower) activateLocked(trigger string) error {
 	mac, _ := net.ParseMAC(f.record.Process.Mac) // A domain without an interface has none.
 	port := tap.Config{File: f.link.File, Setup: f.link.Setup, MAC: mac, IsRedirected: true, ReachesGuest: f.holdsDevices, AllowsBypass: f.newBypassCheckLocked()}
 	if err := f.agent.ConnectVM("activate_"+trigger, f.record.Vm, port, f.connections, func(table *placement.Table, now time.Time) error {
+		table.SetWithdrawnEpoch(f.ID, model.Epoch(f.record.WithdrawnEpoch))
 		// No migration leads to epoch 1, so only the attach command stands behind it.
 		if entry.Role == placement.RoleRunning || epoch == 1 {
 			return cmp.Or(table.Attach(now, f.ID, epoch), f.reserveLocked(table, now))
@@ -332,4 +333,16 @@ func (f *Follower) release() error {
 		f.agent.SendConnections(f.ID, wire.DecodeHost(f.record.Destination), f.agent.EncodeConnections(f.ID))
 	}
 	return cmp.Or(f.agent.ReleaseVM(f.ID), f.link.RemoveFilters())
+}
+
+// SetMigrationPhase records the phase of a domain's migration, for the decision about the exit of its process.
+func (f *Follower) SetMigrationPhase(phase ovgatev1.MigrationPhase) {
+	f.applyChange(func() error {
+		// A guest that waits on a destination has the same status as one that has stopped on a source.
+		isArriving := phase == ovgatev1.MigrationPhase_MIGRATION_PHASE_SWITCHOVER && f.record.ReceivedOffer != nil
+		if isArriving || phase == f.record.Domain.MigrationPhase {
+			return nil
+		}
+		return f.changeRecordLocked(func(record *ovgatev1.QEMURecord) { record.Domain.MigrationPhase = phase })
+	})
 }

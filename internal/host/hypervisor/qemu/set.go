@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/datapath"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/process"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
 	"github.com/ovgate/ovgate/internal/host/placement"
@@ -44,6 +45,8 @@ type Set struct {
 	ctx         context.Context
 	goroutines  sync.WaitGroup
 	domainFiles backgroundWriter
+	// hostChainsOnce starts the goroutine of MaintainHostChains.
+	hostChainsOnce sync.Once
 
 	// commandMutex serializes the changes of byID. Followers do not wait for it.
 	commandMutex sync.Mutex
@@ -133,13 +136,14 @@ func (set *Set) addFollower(record *ovgatev1.QEMURecord) (*Follower, error) {
 	}
 	running, err := process.Open(int(record.Process.GetPid()))
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", err, placement.ErrInvalid)
+		return nil, datapath.WrapInvalid(err)
 	}
 	f, err := set.newFollower(id, record, running)
 	if err != nil {
 		return nil, errors.Join(err, running.Close())
 	}
 	f.address = address
+	set.MaintainHostChains()
 	set.mutex.Lock()
 	set.byID[id] = f
 	// The guest of a prepared domain may never arrive.
@@ -196,7 +200,7 @@ func (set *Set) newFollower(id model.VMID, record *ovgatev1.QEMURecord, running 
 	}
 	link, err := redirect.Open(interfaces, set.getRanges(), qdisc)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", err, placement.ErrInvalid)
+		return nil, datapath.WrapInvalid(err)
 	}
 	if !isRestored {
 		record.Version, record.ProcessStart = recordVersion, running.Start
