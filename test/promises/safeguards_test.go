@@ -139,7 +139,7 @@ var safeguards = map[string]safeguard{
 	// A client does not notice that its heartbeat datagrams have stopped.
 	"datagram_timeout": {ruleClientReset, []edit{{"../client/subscription.go", "heardAt+silenceThreshold-2*recheckDuration", "heardAt+time.Hour"}}},
 	// A client asks for verdicts only over UDP.
-	"tcp_verdict_queries": {ruleClientReset, []edit{{"../client/schedule.go", "min(schedule.unansweredCount, schedule.roundSize)", "0"}}},
+	"tcp_verdict_queries": {ruleClientReset, []edit{{"../client/schedule.go", "min(schedule.unansweredCount, next.witnessCount)", "0"}}},
 }
 
 // TestCheckDetectsRemovedSafeguards runs a scenario on altered programs, and expects it to fail.
