@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"net/url"
@@ -250,6 +251,23 @@ func TestUnreachableGatewayTakesFewSlotsOfAProxy(t *testing.T) {
 			if count := connectCount.Load(); count == 0 || count > 12 {
 				t.Errorf("the proxy got %d CONNECT requests for the gateway in a minute, expected 1 to 12", count)
 			}
+		})
+	}
+}
+
+// A restarted node states no silence for a gateway that it has never heard, and lacks the verdict.
+func TestRestartedWitnessesDoNotDelayTheVerdict(t *testing.T) {
+	for index := range 20 {
+		runSubtestInBubble(t, fmt.Sprint(index), func(t *testing.T) {
+			var endpoints []string
+			for range 5 {
+				endpoints = append(endpoints, startWitness(t).address)
+			}
+			fleet, informed := newFakeFleet(t, 1), startWitness(t)
+			informed.verdict.Store(signVerdict(t, fleet.control, fleet.gateways[0].incarnation))
+			fleet.leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{Endpoints: append(endpoints, informed.address)})
+			fleet.gateways[0].isDown.Store(true)
+			fleet.requireGatewayLost(t, time.Now(), 4500*time.Millisecond)
 		})
 	}
 }

@@ -73,6 +73,8 @@ type querySchedule struct {
 	// isGatewayHeard is set once any answer shows that the gateway ran during the silence. It may then
 	// be on the losing side of a partition, and only some witnesses learn its verdict.
 	isGatewayHeard bool
+	// heardAt is 0, or the start of the last query whose witness has received the gateway's heartbeats. A restarted node states no silence.
+	heardAt time.Duration
 	// unansweredCount is the number of datagrams to witnesses in the rounds since the last answer to one.
 	unansweredCount int
 	// streamedAt is 0, or the time of the first query over TCP since the last answer that needed no broker.
@@ -89,7 +91,9 @@ func (schedule *querySchedule) recordAnswer(startedAt time.Duration, transport q
 		schedule.streamedAt = 0
 	}
 	if witnessSilence < minWitnessSilence {
-		schedule.isGatewayHeard = true
+		if schedule.isGatewayHeard = true; witnessSilence > 0 {
+			schedule.heardAt = max(schedule.heardAt, startedAt)
+		}
 		return
 	}
 	schedule.hasMissingWitness = true
@@ -117,6 +121,7 @@ func (schedule *querySchedule) planRound(now time.Duration, input roundInput) (n
 	if isRetry {
 		interval = max(interval, retryInterval)
 	}
+	isStillHeard := !schedule.hasMissingWitness && schedule.heardAt != 0 && schedule.heardAt >= schedule.roundAt
 	isVerdictDue := schedule.verdictAt != 0 && now >= schedule.verdictAt
 	next.repeatsWitness = schedule.hasMissingWitness && (isVerdictDue || schedule.verdictAt == 0 && now-schedule.repeatedAt >= pollInterval-timerSlack)
 	switch {
@@ -126,9 +131,9 @@ func (schedule *querySchedule) planRound(now time.Duration, input roundInput) (n
 		return round{}
 	case schedule.isGatewayHeard && input.isSuspected:
 		schedule.roundSize = maxRoundSize
-	case schedule.isGatewayHeard && !schedule.hasMissingWitness && now-input.answeredAt < pollInterval-timerSlack:
+	case isStillHeard && now-schedule.heardAt < pollInterval-timerSlack:
 		return round{}
-	case schedule.isGatewayHeard && !schedule.hasMissingWitness && input.answeredAt >= schedule.roundAt:
+	case isStillHeard:
 		schedule.roundSize = 1
 	case now < schedule.verdictAt && now-input.answeredAt < maxVerdictWait-timerSlack:
 		return round{}
