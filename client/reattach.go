@@ -110,7 +110,7 @@ func (conn *Conn) finishAttempt(err error) {
 		return
 	}
 	retryAfter, _ := admission.ParseRefusal(err)
-	state.retryAt = now + max(retryAfter, state.increaseBackoff(), conn.monitor.getTimeout())
+	state.retryAt = now + max(retryAfter, state.increaseBackoff())
 	conn.mutex.Unlock()
 	conn.warnIfOverdue(err)
 }

@@ -137,11 +137,9 @@ func (schedule *querySchedule) planRound(now time.Duration, input roundInput) (n
 		schedule.roundSize = 1
 	case now < schedule.verdictAt && now-input.answeredAt < maxVerdictWait-timerSlack:
 		return round{}
-	case isRetry && next.repeatsWitness && schedule.repeatedAt < schedule.roundAt:
-		schedule.roundSize = 0
-	case isRetry:
+	case isRetry && schedule.roundSize == 0:
 		schedule.roundSize, next.repeatsWitness = 1, false
-	case schedule.hasMissingWitness:
+	case schedule.hasMissingWitness && !isRetry:
 		schedule.roundSize = 1
 	default:
 		schedule.roundSize = min(max(2*schedule.roundSize, 1), maxRoundSize)

@@ -23,6 +23,6 @@ P3 requires a quorum that runs. The check took one that had run for exactly 3 s 
 
 **Cost.** Nothing changes if a quorum runs for 3.5 s from the loss. Otherwise the 5 s begin with the next such interval, which can be far later. In the recorded run, four of nine deadlines moved: from 5 to 7 s, 5 to 8 s, 8 to 17 s and 15 to 24 s. The excused stalls and the failover's deadline move with them, and more sessions count as possibly unknown to their agent. We had expected a shift of about 500 ms.
 
-**Open.** Those clients should not have needed the verdict, since their gateway's process was killed. A control node that resumes reads the queued heartbeats and reports them as recent. If that is over 400 ms after the client's disconnection, `findLoss` waits for the verdict. A unit test confirmed that threshold, but the case was not reproduced on a cluster. Letting a replaced incarnation take precedence might end it, and was not tried.
+**The client.** Those clients should not have needed the verdict, since their gateway's process was killed. That was [a bug of its own](resumed-witness-delays-a-reset.md).
 
 **Test.** The same test.
