@@ -148,7 +148,7 @@ func TestDeletionDoesNotConflictWithLocationReports(t *testing.T) {
 
 func TestWriteEachDividesLargeRecordsByTheirSize(t *testing.T) {
 	const recordCount = 60
-	mirror, payload := startMirror(t, storetest.Open(t)), make([]byte, 64<<10)
+	mirror, payload := startMirror(t, storetest.Open(t)), make([]byte, 128<<10)
 	requireSuccess(t, mirror.Catalog.WriteEach(t.Context(), recordCount, func(transaction *directory.Transaction, index int) error {
 		transaction.SetRotation(fmt.Sprint(index), nil, &ovgatev1.Signed{Payload: payload, Signature: []byte{byte(index)}})
 		return nil
