@@ -56,7 +56,7 @@ func (transport *adminTransport) Do(request *http.Request) (*http.Response, erro
 	ctx, cancel := context.WithTimeout(request.Context(), comparisonTimeout)
 	defer cancel()
 	for attemptCount := 1; getUnheardCount(best) > 0 && attemptCount < len(transport.client.brokers.listBrokers()); attemptCount++ {
-		response, err := transport.sendRequest(request.WithContext(ctx), body) //nolint:bodyclose // It is buffered.
+		response, err := transport.sendRequest(request.WithContext(ctx), body)
 		if err == nil && response.StatusCode == http.StatusOK && getUnheardCount(response) < getUnheardCount(best) {
 			best = response
 		}
