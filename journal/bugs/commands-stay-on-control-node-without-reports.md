@@ -8,6 +8,6 @@
 
 **Cost.** While a gateway is silent and has no verdict, a listing of gateways or hosts asks every control node.
 
-**Remains.** `gateway rebalance` at such a node leaves the unheard gateways out of its plan. This was read, not run.
+`gateway rebalance` at such a node called the gateways balanced. It still leaves the unheard ones out of its plan, but names each as an obstacle.
 
-**Tests.** `TestListingComesFromTheBrokerThatHearsMostGateways`, `TestControlNodeIsNamedOnlyForReportsThatAnotherOneGets`.
+**Tests.** `TestListingComesFromTheBrokerThatHearsMostGateways`, `TestControlNodeIsNamedOnlyForReportsThatAnotherOneGets`, `TestRebalancingNamesAGatewayWithoutReports`.

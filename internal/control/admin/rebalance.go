@@ -63,6 +63,8 @@ func (server *Server) queryLoads(ctx context.Context, response *ovgatev1.Rebalan
 		for _, gateway := range server.Fleet.ListGateways(state) {
 			registration, reason := gateway.Record.Registration, gateway.CheckAvailability(time.Now())
 			switch {
+			case reason == broker.ReasonNoReport:
+				response.Obstacles = append(response.Obstacles, fmt.Sprintf("gateway %s does not report to this control node", registration.Name))
 			// A gateway that is full or overloaded gains most from a rebalancing.
 			case reason != "" && reason != broker.ReasonNoCapacity && reason != broker.ReasonOverloaded:
 			case gateway.IsDegraded():
