@@ -54,6 +54,8 @@ type successor struct {
 	// outgoing is closed, and isClosed set, after the last message.
 	outgoing chan outgoingMessage
 	isClosed bool
+	// closedPorts holds the public ports that the successor has closed, until takeClosedPorts.
+	closedPorts []uint32
 }
 
 // outgoingMessage owns its descriptors.
@@ -259,12 +261,16 @@ func (next *successor) handOver(ctx context.Context, listeners *sockets, publicL
 	wait.Sleep(ctx, reportOverlap)
 	if inc.public != nil {
 		inc.public.Suspend(ctx)
+		if err := next.queueMessage(&ovgatev1.ReplacementMessage{Body: &ovgatev1.ReplacementMessage_Handshakes{Handshakes: inc.public.ExportHandshakes()}}, -1); err != nil {
+			return err
+		}
 	}
 	// The plan precedes the drain, which would otherwise end the sessions of sleeping clients.
 	inc.planner.setPlan(planReplacement, transferPlan{quotas: map[model.IncarnationID]int{next.id: math.MaxInt32}}, inc.getTime())
 	inc.gate.setReplaced(true)
 	inc.reporter.Trigger()
 	if err := next.transferSessions(ctx, func() bool {
+		publicListeners.ClosePorts(next.takeClosedPorts())
 		return inc.gate.getStatus().sessionCount == 0 || !inc.planner.isTransferring(inc.getTime())
 	}); errors.Is(err, errSuccessorFinished) {
 		return nil
@@ -414,10 +420,20 @@ func (next *successor) receiveSteps() {
 		if handover.CloseAll(descriptors); err != nil {
 			return
 		}
+		next.mutex.Lock()
+		next.closedPorts = append(next.closedPorts, message.GetClosedListeners().GetPorts()...)
+		next.mutex.Unlock()
 		if step := message.GetStep(); step != 0 && len(next.steps) < cap(next.steps) {
 			next.steps <- step
 		}
 	}
+}
+
+func (next *successor) takeClosedPorts() (ports []uint32) {
+	next.mutex.Lock()
+	defer next.mutex.Unlock()
+	ports, next.closedPorts = next.closedPorts, nil
+	return ports
 }
 
 func (next *successor) close() {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/netip"
 	"os"
@@ -153,6 +154,7 @@ func (inc *incarnation) replacePredecessor(ctx, drainContext context.Context, li
 	if err := inc.requestListeners(attemptContext, publicListeners); err != nil {
 		return err
 	}
+	sharedPorts := maps.Clone(publicListeners)
 	if inc.public != nil {
 		inc.public.Resume(ctx, publicListeners)
 	}
@@ -165,7 +167,12 @@ func (inc *incarnation) replacePredecessor(ctx, drainContext context.Context, li
 
 	// From here on, the end of the predecessor leaves this process as the gateway.
 	if err = previous.channel.Send(newStep(ovgatev1.ReplacementStep_REPLACEMENT_STEP_SERVING)); err == nil {
+		reportContext, stopReports := context.WithCancel(drainContext)
+		var reporter sync.WaitGroup
+		reporter.Go(func() { inc.reportClosedPorts(ctx, reportContext, sharedPorts) })
 		err = inc.receiveStores()
+		stopReports()
+		reporter.Wait()
 	}
 	if err := attemptContext.Err(); err != nil {
 		return err
@@ -183,6 +190,17 @@ func (inc *incarnation) replacePredecessor(ctx, drainContext context.Context, li
 		inc.options.OnReplaced(sessionCount)
 	}
 	return nil
+}
+
+// reportClosedPorts tells the predecessor of each of ports that this process closes, until reportContext ends. The predecessor's
+// duplicate would keep the socket listening, with a filter that drops every SYN. After a signal, the predecessor needs them all.
+func (inc *incarnation) reportClosedPorts(ctx, reportContext context.Context, ports map[uint16]int) {
+	for inc.public != nil && len(ports) > 0 && wait.Sleep(reportContext, 5*replacementPollInterval) {
+		if closed := inc.public.TakeClosedPorts(ctx, ports); len(closed) > 0 && reportContext.Err() == nil {
+			body := &ovgatev1.ReplacementMessage_ClosedListeners{ClosedListeners: &ovgatev1.ReplacementListeners{Ports: closed}}
+			_ = inc.predecessor.channel.Send(&ovgatev1.ReplacementMessage{Body: body}) // receiveStores notices the predecessor's end.
+		}
+	}
 }
 
 // checkStandby fails unless the incarnation can serve all that its predecessor does.
@@ -296,6 +314,8 @@ func (inc *incarnation) receiveStores() error {
 			inc.ReportTransfer(loop.TransferRefused, inc.predecessor.getIncarnation(), nil, err)
 		case err != nil:
 			return err
+		case len(message.GetHandshakes()) > 0 && inc.public != nil:
+			inc.public.ImportHandshakes(message.GetHandshakes())
 		case message.GetReplica() != nil:
 			if err := inc.importReplica(message.GetReplica()); err != nil {
 				return err

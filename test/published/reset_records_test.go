@@ -157,3 +157,27 @@ func TestWaitingClientLeavesAPausedBackend(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// One session opens only after the drain. The new process refuses its transfer, which keeps the upgrade from finishing.
+func TestPortThatClosesDuringAnUpgradeRefuses(t *testing.T) {
+	c, names := createSilentVMs(t, 1)
+	c.StartLinuxEchoServer(names[0])
+	c.RunSim("vm", "create", "server")
+	_, silentEndpoints := publishService(t, c, "silent", echoPort, names, 1, "--health-interval", "0")
+	_, endpoints := publishService(t, c, "echo", echoPort, []string{"server"}, 1)
+	dialEndpoint(t, silentEndpoints[0])
+	conn := waitForSession(t, endpoints[0])
+	harness.StartProcess(t, c.NewCommand("sh", slices.Concat([]string{"-c", `echo; exec "$@"`, "sh", harness.GetBinary(t, "ovgated"), "gateway", "--replace"}, c.ListNodeFlags("gateway-0"))...))
+	harness.WaitUntil(t, waitTimeout, func() error {
+		for _, session := range c.ListSessions() {
+			if session.TransferCount > 0 {
+				return nil
+			}
+		}
+		return errors.New("no session has moved")
+	})
+	c.RunOvgate("gateway", "drain", "gateway-0")
+	c.RunSim("vm", "exec", names[0], "--", testenv.RequireProgram(t, "nft"), "delete table ip cut")
+	waitUntilClosed(t, endpoints[0])
+	requireEcho(t, conn)
+}

@@ -100,6 +100,8 @@ type ReplacementMessage struct {
 	//	*ReplacementMessage_Store
 	//	*ReplacementMessage_Sessions
 	//	*ReplacementMessage_Replica
+	//	*ReplacementMessage_Handshakes
+	//	*ReplacementMessage_ClosedListeners
 	Body          isReplacementMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -214,6 +216,24 @@ func (x *ReplacementMessage) GetReplica() *ReplacementReplica {
 	return nil
 }
 
+func (x *ReplacementMessage) GetHandshakes() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*ReplacementMessage_Handshakes); ok {
+			return x.Handshakes
+		}
+	}
+	return nil
+}
+
+func (x *ReplacementMessage) GetClosedListeners() *ReplacementListeners {
+	if x != nil {
+		if x, ok := x.Body.(*ReplacementMessage_ClosedListeners); ok {
+			return x.ClosedListeners
+		}
+	}
+	return nil
+}
+
 type isReplacementMessage_Body interface {
 	isReplacementMessage_Body()
 }
@@ -251,6 +271,16 @@ type ReplacementMessage_Replica struct {
 	Replica *ReplacementReplica `protobuf:"bytes,8,opt,name=replica,proto3,oneof"`
 }
 
+type ReplacementMessage_Handshakes struct {
+	// The tuples of the SYNs that the predecessor has released and not accepted, as in ReplacementReplica. They precede the first store.
+	Handshakes []byte `protobuf:"bytes,9,opt,name=handshakes,proto3,oneof"`
+}
+
+type ReplacementMessage_ClosedListeners struct {
+	// Between serving and finished, the ports that the successor has closed, without descriptors. The predecessor closes its duplicates.
+	ClosedListeners *ReplacementListeners `protobuf:"bytes,10,opt,name=closed_listeners,json=closedListeners,proto3,oneof"`
+}
+
 func (*ReplacementMessage_Refusal) isReplacementMessage_Body() {}
 
 func (*ReplacementMessage_Offer) isReplacementMessage_Body() {}
@@ -266,6 +296,10 @@ func (*ReplacementMessage_Store) isReplacementMessage_Body() {}
 func (*ReplacementMessage_Sessions) isReplacementMessage_Body() {}
 
 func (*ReplacementMessage_Replica) isReplacementMessage_Body() {}
+
+func (*ReplacementMessage_Handshakes) isReplacementMessage_Body() {}
+
+func (*ReplacementMessage_ClosedListeners) isReplacementMessage_Body() {}
 
 // ReplacementOffer has these descriptors: the Unix listener, the client port for TCP and for UDP, the
 // metrics listener, and the two ends of a pipe that every process of the service holds until it exits.
@@ -624,7 +658,7 @@ var File_ovgate_v1_replacement_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_replacement_proto_rawDesc = "" +
 	"\n" +
-	"\x1bovgate/v1/replacement.proto\x12\tovgate.v1\x1a\x18ovgate/v1/transfer.proto\"\xc8\x03\n" +
+	"\x1bovgate/v1/replacement.proto\x12\tovgate.v1\x1a\x18ovgate/v1/transfer.proto\"\xb8\x04\n" +
 	"\x12ReplacementMessage\x12\x1a\n" +
 	"\arefusal\x18\x01 \x01(\tH\x00R\arefusal\x123\n" +
 	"\x05offer\x18\x02 \x01(\v2\x1b.ovgate.v1.ReplacementOfferH\x00R\x05offer\x129\n" +
@@ -633,7 +667,12 @@ const file_ovgate_v1_replacement_proto_rawDesc = "" +
 	"\x04step\x18\x05 \x01(\x0e2\x1a.ovgate.v1.ReplacementStepH\x00R\x04step\x122\n" +
 	"\x05store\x18\x06 \x01(\v2\x1a.ovgate.v1.TransferMessageH\x00R\x05store\x12<\n" +
 	"\bsessions\x18\a \x01(\v2\x1e.ovgate.v1.ReplacementSessionsH\x00R\bsessions\x129\n" +
-	"\areplica\x18\b \x01(\v2\x1d.ovgate.v1.ReplacementReplicaH\x00R\areplicaB\x06\n" +
+	"\areplica\x18\b \x01(\v2\x1d.ovgate.v1.ReplacementReplicaH\x00R\areplica\x12 \n" +
+	"\n" +
+	"handshakes\x18\t \x01(\fH\x00R\n" +
+	"handshakes\x12L\n" +
+	"\x10closed_listeners\x18\n" +
+	" \x01(\v2\x1f.ovgate.v1.ReplacementListenersH\x00R\x0fclosedListenersB\x06\n" +
 	"\x04body\"\xa2\x02\n" +
 	"\x10ReplacementOffer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
@@ -700,11 +739,12 @@ var file_ovgate_v1_replacement_proto_depIdxs = []int32{
 	7, // 4: ovgate.v1.ReplacementMessage.store:type_name -> ovgate.v1.TransferMessage
 	6, // 5: ovgate.v1.ReplacementMessage.sessions:type_name -> ovgate.v1.ReplacementSessions
 	5, // 6: ovgate.v1.ReplacementMessage.replica:type_name -> ovgate.v1.ReplacementReplica
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 7: ovgate.v1.ReplacementMessage.closed_listeners:type_name -> ovgate.v1.ReplacementListeners
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_replacement_proto_init() }
@@ -722,6 +762,8 @@ func file_ovgate_v1_replacement_proto_init() {
 		(*ReplacementMessage_Store)(nil),
 		(*ReplacementMessage_Sessions)(nil),
 		(*ReplacementMessage_Replica)(nil),
+		(*ReplacementMessage_Handshakes)(nil),
+		(*ReplacementMessage_ClosedListeners)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

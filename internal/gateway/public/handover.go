@@ -28,6 +28,16 @@ func (listeners Listeners) Close() {
 	clear(listeners)
 }
 
+// ClosePorts is Close for the descriptors of ports.
+func (listeners Listeners) ClosePorts(ports []uint32) {
+	for _, port := range ports {
+		if descriptor, isOpen := listeners[uint16(port)]; isOpen {
+			unix.Close(descriptor)
+			delete(listeners, uint16(port))
+		}
+	}
+}
+
 // runTask returns after task, or without it once ctx has ended. That is the context of Run.
 func (server *Server) runTask(ctx context.Context, task func()) {
 	done := make(chan struct{})
@@ -63,6 +73,43 @@ func (server *Server) Suspend(ctx context.Context) {
 		}
 		clear(server.listeners.closedPorts)
 	})
+}
+
+// ExportHandshakes returns the tuples of the released SYNs that this process has not accepted.
+func (server *Server) ExportHandshakes() (encoded []byte) {
+	r := &server.replicator
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, generation := range r.handshakes.generations {
+		encoded = appendTuples(encoded, generation)
+	}
+	return encoded
+}
+
+// ImportHandshakes lists a result of the predecessor's ExportHandshakes at the backups, as if this process had released those SYNs.
+func (server *Server) ImportHandshakes(encoded []byte) {
+	r := &server.replicator
+	r.updateLog(func(time.Duration) {
+		for ; len(encoded) >= len(tuple{}); encoded = encoded[len(tuple{}):] {
+			if t := tuple(encoded); r.log.connections[t] == 0 {
+				r.log.addConnection(t)
+				r.handshakes.addHandshake(t)
+			}
+		}
+	})
+}
+
+// TakeClosedPorts removes the ports without a listener from ports, and returns them.
+func (server *Server) TakeClosedPorts(ctx context.Context, ports map[uint16]int) (closed []uint32) {
+	server.runTask(ctx, func() {
+		for port := range ports {
+			if _, isOpen := server.listeners.descriptors[port]; !isOpen {
+				closed = append(closed, uint32(port))
+				delete(ports, port)
+			}
+		}
+	})
+	return closed
 }
 
 // Resume ends a suspension, and takes the descriptors that it uses out of listeners. It returns once they accept.

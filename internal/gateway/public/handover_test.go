@@ -85,3 +85,15 @@ func TestSuspendedServerReleasesNoSYN(t *testing.T) {
 		t.Error("the suspended server would release a SYN")
 	}
 }
+
+func TestSuccessorListsThePendingHandshakes(t *testing.T) {
+	previous, next, pending := newBackupServer(1), newBackupServer(2), newTuple([4]byte{192, 0, 2, 2}, 1, 80)
+	next.replicator.config, next.replicator.log.connections = &next.config, map[tuple]int{}
+	previous.replicator.handshakes.addHandshake(pending)
+	for range 2 {
+		next.ImportHandshakes(previous.ExportHandshakes())
+	}
+	if count := next.replicator.log.connections[pending]; count != 1 || !next.replicator.isHandshakePending(pending) {
+		t.Errorf("the successor's log has %d references to the tuple, expected that of one pending handshake", count)
+	}
+}

@@ -41,7 +41,7 @@ func (server *Server) ExportReplicas(successor model.IncarnationID, isFinal bool
 	return replicas
 }
 
-func appendTuples(encoded []byte, tuples map[tuple]struct{}) []byte {
+func appendTuples[Value struct{} | int](encoded []byte, tuples map[tuple]Value) []byte {
 	for t := range tuples {
 		encoded = append(encoded, t[:]...)
 	}
