@@ -38,11 +38,13 @@ type script struct {
 	arrivingSize, peerUnreadSize int
 	summaryCount                 int
 	requestCount                 int
+	endRequestCount              int
 	freeSessionCount             int
 
 	isPlain, isBlocked, isDraining bool
 	isGuestClosed, isClientClosed  bool
 	hasUnreadFin, isStreamEmpty    bool
+	keepsConnection                bool
 }
 
 func newScript() *script {
@@ -66,6 +68,7 @@ func (s *script) RequestAck()                    { s.recordUnless(s.isClientClos
 func (s *script) SendFin(frame.Offset)           { s.recordUnless(s.isClientClosed, "fin") }
 func (*script) SendCredit(int, int)              {}
 func (s *script) RequestCredit(int)              { s.requestCount++ }
+func (s *script) RequestEnd()                    { s.endRequestCount++ }
 func (*script) ReclaimCredit(int) bool           { return false }
 func (s *script) GetQueuedSize() int             { return s.finishQuery(s.queuedSize) }
 func (s *script) GetPeerUnreadSize() (int, bool) { return s.finishQuery(s.peerUnreadSize), false }
@@ -216,6 +219,9 @@ var events = map[string]func(*script){
 	"attach-with-all": func(s *script) { s.attachAt(s.output.SentOffset(), s.output.HasSentFin()) },
 	"attach-at-start": func(s *script) { s.attachAt(0, false) },
 	"short-fin":       func(s *script) { s.OnClientFin(make([]byte, 8), s.now) },
+
+	"discard":          func(s *script) { s.OnClientDiscard(s.now) },
+	"keeps-connection": func(s *script) { s.keepsConnection = true },
 
 	"plain":        func(s *script) { s.isPlain = true },
 	"empty-stream": func(s *script) { s.isStreamEmpty = true },
@@ -515,6 +521,22 @@ func TestScripts(t *testing.T) {
 		"a drain ends a failure's wait": {
 			"connected unreachable fail 5m draining => guest-rst vm_gone Failed", "30s => release:vm_gone Closed",
 		},
+		"a drain's client timeout includes a failure's wait": {
+			"connected draining unreachable 110s fail 9s => guest-rst vm_gone Failed", "3s => release:vm_gone Closed",
+		},
+		"a drain's client timeout includes the wait after a guest's reset": {
+			"connected draining blocked guest-data unreachable 115s guest-rst 4s => GuestReset", "3s => release:client_timeout Closed",
+		},
+		"a guest that only writes to a closed program is reset": {
+			"connected data guest-data discard 119s => guest-data data Open", "3s => guest-rst connection_reset Failed",
+		},
+		"so is one that has the program's FIN queued": {
+			"connected data fin discard close 119s => guest-data guest-fin Delivering", "3s => guest-rst connection_reset Failed",
+		},
+		"a closed program's upload waits for a slow or paused guest": {
+			"connected data discard 100s ack-data data 100s paused 1h running 100s ack-data 24h => guest-data guest-data Open",
+		},
+		"a closed program's upload waits for a blocked guest": {"connected data discard blocked guest-data 24h => guest-data Open"},
 		"an eviction ends a failure's wait": {
 			"connected unreachable fail 5m evict => guest-rst vm_gone Failed", "1s => release:vm_gone Closed",
 		},

@@ -28,9 +28,12 @@
 // successor's incarnation, while the streams continue. Unready says that the handshake has failed or is slow, and
 // that the session must not move before Ready. Redirect is the gateway's last frame, and the client then attaches there.
 //
+// Discard says, on each connection, that the guest has written bytes whose reader has gone. It need not wait for the upload.
 // The client sends Close when it takes no more bytes. Before its Fin, that resets the guest after the preceding bytes.
 // The gateway sends End once both streams have ended and the guest has acknowledged every byte, or Reset if that
-// fails. The client's last frame is End, which confirms either result, or else aborts the session.
+// fails. The client's last frame is End, which confirms either result, or else aborts the session. The gateway answers EndAck.
+// EndRequest precedes a result that the gateway keeps until then, and a result without it needs no confirmation. A client
+// that lacks the answer repeats End after an Attach frame, also for a session whose Opened frame it has missed.
 //
 // In any other session, a close_notify alert has the meaning of the client's Close and of the gateway's End.
 // A connection that ends before the peer's Fin is then a reset of that stream.
@@ -101,6 +104,9 @@ const (
 	TypeDeferred
 	TypeDenied
 	TypeUnready
+	TypeEndRequest
+	TypeEndAck
+	TypeDiscard
 )
 
 // AppendHeader appends the header of a frame with payloadSize bytes.
