@@ -45,6 +45,8 @@ type successor struct {
 	queries rate.Sometimes
 	// steps has the successor's messages after its standby. It is closed at the end of the channel.
 	steps chan ovgatev1.ReplacementStep
+	// awaitedIDs has the sessions whose clients wait at the successor, which repeats a request that does not fit.
+	awaitedIDs chan uint64
 
 	mutex sync.Mutex
 	// outgoing is closed, and isClosed set, after the last message.
@@ -91,7 +93,7 @@ func (inc *incarnation) acceptSuccessors(ctx context.Context, listeners *sockets
 		}
 		workers.Go(func() {
 			next := &successor{inc: inc, channel: channel, steps: make(chan ovgatev1.ReplacementStep, 2), outgoing: make(chan outgoingMessage, 2*maxTransferWindow)}
-			next.queries.Interval = capacityInterval
+			next.queries.Interval, next.awaitedIDs = capacityInterval, make(chan uint64, maxTransferWindow)
 			if err := next.runReplacement(ctx, listeners, listener); err != nil {
 				isBusy.Store(false)
 				slog.Warn("replacement failed; this process continues", "pid", channel.PeerPID, "error", err)
@@ -325,6 +327,11 @@ func (next *successor) transferSessions(ctx context.Context, isComplete func() b
 				return errSuccessorFinished
 			}
 			return errSuccessorEnded
+		case id := <-next.awaitedIDs:
+			inc.attachments.TransferAwaitedSession(id, next.id, func() {
+				inc.planner.addTransfer(next.id)
+				inc.mesh.CountTransfer()
+			})
 		case <-ticks:
 		}
 	}
@@ -382,6 +389,9 @@ func (next *successor) receiveSteps() {
 		}
 		if step := message.GetStep(); step != 0 && len(next.steps) < cap(next.steps) {
 			next.steps <- step
+		}
+		if id := message.GetAwaitedSession(); id != 0 && len(next.awaitedIDs) < cap(next.awaitedIDs) {
+			next.awaitedIDs <- id
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/bits"
 	"net"
 	"net/netip"
 	"os"
@@ -257,7 +258,8 @@ func (inc *incarnation) isSessionExpected(id uint64) bool {
 	return isListed && inc.attachments.Find(id).Presence == loop.PresenceUnknown
 }
 
-// waitForExpectedSession returns at once for any other session. It reports false if the deadline of conn passes first.
+// waitForExpectedSession asks the predecessor to move the session first, and returns at once for any other one.
+// It reports false if the deadline of conn passes first.
 func (inc *incarnation) waitForExpectedSession(conn *clientleg.Conn, id uint64) bool {
 	if !inc.isSessionExpected(id) {
 		return true
@@ -266,7 +268,15 @@ func (inc *incarnation) waitForExpectedSession(conn *clientleg.Conn, id uint64) 
 	defer cancel()
 	go func() {
 		defer cancel()
-		for inc.isSessionExpected(id) && wait.Sleep(ctx, 5*replacementPollInterval) {
+		// A transfer may be canceled, so the request is repeated at doubling intervals.
+		for pollCount := 1; inc.isSessionExpected(id); pollCount++ {
+			if bits.OnesCount(uint(pollCount)) == 1 {
+				// After a failure, the end of the channel ends the wait.
+				_ = inc.predecessor.channel.Send(&ovgatev1.ReplacementMessage{Body: &ovgatev1.ReplacementMessage_AwaitedSession{AwaitedSession: id}})
+			}
+			if !wait.Sleep(ctx, 5*replacementPollInterval) {
+				return
+			}
 		}
 	}()
 	return waitForTransfer(conn, ctx.Done())

@@ -255,6 +255,14 @@ func (planner *transferPlanner) reserveSuccessor(successor model.IncarnationID) 
 	return true
 }
 
+// addTransfer is reserveSuccessor for a client that has completed its handshake, and so needs no part of the window.
+func (planner *transferPlanner) addTransfer(successor model.IncarnationID) {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	planner.pendingCounts[successor]++
+	planner.pendingCount++
+}
+
 func (planner *transferPlanner) addHandshake(delay time.Duration) {
 	planner.mutex.Lock()
 	defer planner.mutex.Unlock()

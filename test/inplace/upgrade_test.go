@@ -157,8 +157,12 @@ func TestClientReattachesAtTheSharedPortBeforeItsSessionHasMoved(t *testing.T) {
 	// The predecessor waits 2 s for the answer to its Prepare frame.
 	waitForLog(t, s.startSuccessor().logPath, "accepting in the place of the previous process")
 	time.Sleep(50 * time.Millisecond) // By then it has usually stopped accepting. Otherwise the test shows less.
+	severedAt := time.Now()
 	first.Load().sever()
 	harness.RequireEcho(t, session)
+	if stall := time.Since(severedAt); stall > 1500*time.Millisecond {
+		t.Errorf("the session has stalled for %v, expected no wait for the timeout of its Prepare frame", stall)
+	}
 	waitForExit(t, s.node.PID)
 	harness.RequireEcho(t, session)
 }

@@ -99,6 +99,7 @@ type ReplacementMessage struct {
 	//	*ReplacementMessage_Step
 	//	*ReplacementMessage_Store
 	//	*ReplacementMessage_Sessions
+	//	*ReplacementMessage_AwaitedSession
 	Body          isReplacementMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -204,6 +205,15 @@ func (x *ReplacementMessage) GetSessions() *ReplacementSessions {
 	return nil
 }
 
+func (x *ReplacementMessage) GetAwaitedSession() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*ReplacementMessage_AwaitedSession); ok {
+			return x.AwaitedSession
+		}
+	}
+	return 0
+}
+
 type isReplacementMessage_Body interface {
 	isReplacementMessage_Body()
 }
@@ -237,6 +247,11 @@ type ReplacementMessage_Sessions struct {
 	Sessions *ReplacementSessions `protobuf:"bytes,7,opt,name=sessions,proto3,oneof"`
 }
 
+type ReplacementMessage_AwaitedSession struct {
+	// From the successor, between its serving and finished steps: the client of this listed session waits there for its transfer.
+	AwaitedSession uint64 `protobuf:"fixed64,8,opt,name=awaited_session,json=awaitedSession,proto3,oneof"`
+}
+
 func (*ReplacementMessage_Refusal) isReplacementMessage_Body() {}
 
 func (*ReplacementMessage_Offer) isReplacementMessage_Body() {}
@@ -250,6 +265,8 @@ func (*ReplacementMessage_Step) isReplacementMessage_Body() {}
 func (*ReplacementMessage_Store) isReplacementMessage_Body() {}
 
 func (*ReplacementMessage_Sessions) isReplacementMessage_Body() {}
+
+func (*ReplacementMessage_AwaitedSession) isReplacementMessage_Body() {}
 
 // ReplacementOffer has these descriptors: the Unix listener, the client port for TCP and for UDP, the
 // metrics listener, and the two ends of a pipe that every process of the service holds until it exits.
@@ -495,7 +512,7 @@ var File_ovgate_v1_replacement_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_replacement_proto_rawDesc = "" +
 	"\n" +
-	"\x1bovgate/v1/replacement.proto\x12\tovgate.v1\x1a\x18ovgate/v1/transfer.proto\"\x8d\x03\n" +
+	"\x1bovgate/v1/replacement.proto\x12\tovgate.v1\x1a\x18ovgate/v1/transfer.proto\"\xb8\x03\n" +
 	"\x12ReplacementMessage\x12\x1a\n" +
 	"\arefusal\x18\x01 \x01(\tH\x00R\arefusal\x123\n" +
 	"\x05offer\x18\x02 \x01(\v2\x1b.ovgate.v1.ReplacementOfferH\x00R\x05offer\x129\n" +
@@ -503,7 +520,8 @@ const file_ovgate_v1_replacement_proto_rawDesc = "" +
 	"\tlisteners\x18\x04 \x01(\v2\x1f.ovgate.v1.ReplacementListenersH\x00R\tlisteners\x120\n" +
 	"\x04step\x18\x05 \x01(\x0e2\x1a.ovgate.v1.ReplacementStepH\x00R\x04step\x122\n" +
 	"\x05store\x18\x06 \x01(\v2\x1a.ovgate.v1.TransferMessageH\x00R\x05store\x12<\n" +
-	"\bsessions\x18\a \x01(\v2\x1e.ovgate.v1.ReplacementSessionsH\x00R\bsessionsB\x06\n" +
+	"\bsessions\x18\a \x01(\v2\x1e.ovgate.v1.ReplacementSessionsH\x00R\bsessions\x12)\n" +
+	"\x0fawaited_session\x18\b \x01(\x06H\x00R\x0eawaitedSessionB\x06\n" +
 	"\x04body\"\xa2\x02\n" +
 	"\x10ReplacementOffer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
@@ -578,6 +596,7 @@ func file_ovgate_v1_replacement_proto_init() {
 		(*ReplacementMessage_Step)(nil),
 		(*ReplacementMessage_Store)(nil),
 		(*ReplacementMessage_Sessions)(nil),
+		(*ReplacementMessage_AwaitedSession)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -163,10 +163,19 @@ func (s *relay) sendRedirect(frameType frame.Type, redirect *ovgatev1.Redirect) 
 	}
 }
 
+// markReady reports false unless the session was preparing a transfer to successor.
+func (s *relay) markReady(successor model.IncarnationID) bool {
+	t := s.transit
+	if t == nil || t.phase != phasePreparing || t.peer != successor {
+		return false
+	}
+	t.phase = phaseReady
+	s.loop.transfers.ready = append(s.loop.transfers.ready, s)
+	return true
+}
+
 func (s *relay) OnClientReady(successor model.IncarnationID) {
-	if t := s.transit; t != nil && t.phase == phasePreparing && t.peer == successor {
-		t.phase = phaseReady
-		s.loop.transfers.ready = append(s.loop.transfers.ready, s)
+	if t := s.transit; s.markReady(successor) {
 		// A client that has no connection, or does not acknowledge the frame, says nothing about the load.
 		if info, err := unix.GetsockoptTCPInfo(s.client.Descriptor(), unix.SOL_TCP, unix.TCP_INFO); err == nil && info.Retransmits == 0 {
 			s.loop.transfers.ReportHandshake(s.loop.now - t.wait.deliveredAt - prepareRoundTripCount*time.Duration(info.Min_rtt)*time.Microsecond)

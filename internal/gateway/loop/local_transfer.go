@@ -88,6 +88,25 @@ func (all *Attachments) ListHeld() []uint64 {
 	return slices.Collect(maps.Keys(all.sessions))
 }
 
+// TransferAwaitedSession moves the session with id to successor, where its client waits already, so it needs no Ready frame.
+// countTransfer takes the place of a SelectSuccessor if this call starts the transfer.
+func (all *Attachments) TransferAwaitedSession(id uint64, successor model.IncarnationID, countTransfer func()) {
+	s := all.Find(id).session
+	if s == nil {
+		return
+	}
+	s.loop.postTask(func() {
+		if s.transit == nil && s.holding != nil {
+			s.holding.retryAt = 0 // The delay only spares the client a handshake.
+		}
+		if s.transit == nil && s.request.IsTransferable() && s.canTransfer() {
+			countTransfer()
+			s.prepareTransfer(successor)
+		}
+		s.markReady(successor)
+	})
+}
+
 // importClient gives a stored session its client leg, which gets no event before continueClient.
 func (s *relay) importClient(snapshot *ovgatev1.SessionSnapshot, client *PlainClient) (err error) {
 	isPlain := client != nil

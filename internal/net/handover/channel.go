@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -26,7 +27,7 @@ const (
 // ErrDescriptorsLost comes with a complete message. The channel stays usable.
 var ErrDescriptorsLost = errors.New("the process has no free descriptor for those of a message")
 
-// Channel is one end of a connection. One goroutine may send while another receives.
+// Channel is one end of a connection. Any goroutines may send while one receives.
 type Channel struct {
 	*net.UnixConn
 	// PeerPID is zero if the other process is in a PID namespace that this one cannot see.
@@ -34,6 +35,8 @@ type Channel struct {
 	// peer refers to the process itself, whatever later gets its ID. It is nil if PeerPID is zero.
 	peer    *os.Process
 	control []byte
+	// sendMutex keeps the parts of a message together.
+	sendMutex sync.Mutex
 }
 
 func getAddress(name string) *net.UnixAddr {
@@ -92,6 +95,8 @@ func (channel *Channel) Send(message proto.Message, descriptors ...int) error {
 	if len(descriptors) > 0 {
 		control = unix.UnixRights(descriptors...)
 	}
+	channel.sendMutex.Lock()
+	defer channel.sendMutex.Unlock()
 	count, _, err := channel.WriteMsgUnix(encoded, control, nil)
 	if err == nil && count < len(encoded) {
 		_, err = channel.Write(encoded[count:])
