@@ -43,7 +43,6 @@ const (
 var (
 	errRecoveryPending = errors.New("the gateway is already recovering the session")
 	errNoVerdict       = errors.New("the session's gateway has not been declared dead")
-	errRetired         = finalError{errors.New("the session's gateway has transferred or ended it before its exit")}
 )
 
 // finalError is a refusal that every gateway would repeat.
@@ -111,6 +110,11 @@ func (inc *incarnation) GetKeyPair() *tls.Certificate { return inc.credentials.G
 // SignFailoverTicket implements loop.FailoverFleet.
 func (inc *incarnation) SignFailoverTicket(ticket *ovgatev1.FailoverTicket) (*ovgatev1.Signed, error) {
 	return inc.credentials.Sign(ticket)
+}
+
+// RefreshLocation implements loop.FailoverFleet.
+func (inc *incarnation) RefreshLocation(known model.Location) model.Location {
+	return inc.locations.applyLocation(known)
 }
 
 // AdmitFailover implements loop.FailoverFleet. Like a fallback ticket, it needs a feed that has the recent revocations.
@@ -224,10 +228,6 @@ func (inc *incarnation) recoverSession(conn *clientleg.Conn, client netip.AddrPo
 	defer exchange.closeExchange()
 	if err := exchange.readRecord(ctx, plan); err != nil {
 		return err
-	}
-	// A session whose guest has closed moves or ends without a claim, so its record stays. The client's search finds it.
-	if plan.HasBothFins() && inc.mesh.HasRetired(plan.Record.Holder) && inc.mesh.HasRetired(model.IncarnationID(attach.Failover.LostHolder)) {
-		return errRetired
 	}
 	start, end, err := plan.PlanResend()
 	if err != nil {

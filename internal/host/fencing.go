@@ -26,6 +26,11 @@ func (agent *Agent) handleSessionClaims(gateway *mesh.Peer, message *ovgatev1.Se
 		}
 		return true
 	}
+	if notice := message.ReplayNotice; notice != nil {
+		claim := model.SessionClaim{Connection: wire.DecodeConnectionKey(notice.Connection), Session: model.SessionID(notice.SessionId), Term: model.Term(notice.Term)}
+		agent.plane.ApplyReplayNotice(gateway.Incarnation, id, claim, notice.HasEnded)
+		return true
+	}
 	agent.updateTable(func(now time.Time) { agent.table.Subscribe(now, id, gateway.Incarnation) })
 	results, hasNewAddress := agent.plane.ApplyClaims(gateway.Incarnation, id, model.Epoch(message.Epoch), claims)
 	if hasNewAddress {

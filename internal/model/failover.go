@@ -25,6 +25,8 @@ type FailoverQuery struct {
 	LostHolder IncarnationID
 	// Position is the sequence number of the first byte of the guest that the sender lacks.
 	Position uint32
+	// SkipsBytes asks for none of the guest's bytes. The result then has HasFin only if a gateway has acknowledged the FIN.
+	SkipsBytes bool
 }
 
 // FailoverCommit claims a session with the results of a FailoverQuery.

@@ -34,11 +34,13 @@ type SessionClaim struct {
 	IsOrphan bool
 	// NeedsFence is set if a failover may have preceded the claim. Only a verified fence of the session shows that none has.
 	NeedsFence bool
+	// LostHolder is zero, or the dead gateway that has had an orphan at the previous term, if that allows failover.
+	LostHolder IncarnationID
 }
 
 // GetIdentity returns the part of claim that its ClaimResult repeats.
 func (claim SessionClaim) GetIdentity() SessionClaim {
-	claim.Progress, claim.IsOrphan, claim.NeedsFence = nil, false, false
+	claim.Progress, claim.IsOrphan, claim.NeedsFence, claim.LostHolder = nil, false, false, 0
 	return claim
 }
 

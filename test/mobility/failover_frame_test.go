@@ -2,7 +2,9 @@ package mobility
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 
@@ -67,32 +69,76 @@ func requireFinalRefusal(t *testing.T, name string, answer frame.Frame, expected
 	}
 }
 
-// Such a session moves without a claim, so the agent's record still names its first gateway.
-func TestClosedSessionThatHasMovedIsNotRecoveredAgain(t *testing.T) {
-	t.Parallel()
-	cluster := startFleet(t, 3)
-	session, request, _ := openFailoverSession(t, cluster)
-	cluster.RunOvgate("gateway", "drain", "gateway-2")
+// closeBothStreams leaves the session waiting for the client to confirm its result.
+func (session *rawSession) closeBothStreams(request *ovgatev1.FailoverRequest) {
 	_, err := session.conn.Write(frame.AppendOffset(nil, frame.TypeFin, 0))
-	requireSuccess(t, err)
+	requireSuccess(session.t, err)
 	for received := (frame.Frame{}); received.Type != frame.TypeEnd; {
 		received, err = frame.ReadControl(session.conn, frame.TypeEnd, frame.TypeFin, frame.TypeAck, frame.TypeWitnesses, frame.TypeHeartbeat)
-		requireSuccess(t, err)
+		requireSuccess(session.t, err)
 	}
-	retireGateway(t, cluster, "gateway-0")
-	cluster.RunOvgate("gateway", "undrain", "gateway-2")
 	request.HasSentFin = true
-	var answer frame.Frame
-	harness.WaitUntil(t, harness.IOTimeout, func() error {
+}
+
+// waitForFailoverDecision repeats request while the gateway at endpoint defers it.
+func (session *rawSession) waitForFailoverDecision(endpoint string, request *ovgatev1.FailoverRequest) (answer frame.Frame) {
+	harness.WaitUntil(session.t, 2*harness.IOTimeout, func() error {
 		var denied ovgatev1.Denied
-		answer = session.requestFailover(cluster.GetNodeFlag("gateway-2", "listen"), request, 1, nil)
+		answer = session.requestFailover(endpoint, request, 1, nil)
 		if answer.Type == frame.TypeDenied && proto.Unmarshal(answer.Payload, &denied) == nil && !denied.IsFinal {
-			return fmt.Errorf("gateway-2 defers the failover: %s", denied.FailoverError)
+			return fmt.Errorf("the gateway defers the failover: %s", denied.FailoverError)
 		}
 		return nil
 	})
-	requireFinalRefusal(t, "moved session", answer, "before its exit")
-	session.attachAt(cluster.GetNodeFlag("gateway-1", "listen"), 2)
+	return answer
+}
+
+// Such a session moves without a claim, and its offline client knows only the first gateway.
+func TestClosedSessionThatHasMovedIsRecoveredOnlyAfterItsHoldersCrash(t *testing.T) {
+	t.Parallel()
+	for hasCrashed, expected := range map[bool]frame.Type{false: frame.TypeRedirect, true: frame.TypeAttached} {
+		t.Run(fmt.Sprint("crash_", hasCrashed), func(t *testing.T) {
+			t.Parallel()
+			cluster := startFleet(t, 3)
+			session, request, _ := openFailoverSession(t, cluster)
+			cluster.RunOvgate("gateway", "drain", "gateway-2")
+			session.closeBothStreams(request)
+			retireGateway(t, cluster, "gateway-0")
+			cluster.RunOvgate("gateway", "undrain", "gateway-2")
+			if hasCrashed {
+				cluster.RunSim("node", "kill", "gateway-1")
+			}
+			harness.WaitUntil(t, 2*harness.IOTimeout, func() error {
+				// The agent names gateway-1 until it has the verdict.
+				answer := session.waitForFailoverDecision(cluster.GetNodeFlag("gateway-2", "listen"), request)
+				if hasCrashed && answer.Type == frame.TypeRedirect {
+					return errors.New("gateway-2 redirects the client to the killed gateway")
+				}
+				if answer.Type != expected {
+					t.Errorf("the answer has type %d and payload %q, expected type %d", answer.Type, answer.Payload, expected)
+				}
+				return nil
+			})
+			if !hasCrashed {
+				session.attachAt(cluster.GetNodeFlag("gateway-1", "listen"), 2)
+			}
+		})
+	}
+}
+
+// The record's bytes would fill the VM's budget for a minute.
+func TestCompletedSessionLeavesNoReplayRecord(t *testing.T) {
+	t.Parallel()
+	cluster := startFleet(t, 2)
+	session, request, successor := openFailoverSession(t, cluster)
+	session.closeBothStreams(request)
+	_, err := session.conn.Write(frame.AppendHeader(nil, frame.TypeEnd, 0))
+	requireSuccess(t, err)
+	_, _ = io.Copy(io.Discard, session.conn)
+	// The gateway's notice precedes this session's packets.
+	cluster.OpenEchoSession("web", "gateway-0").Abort()
+	cluster.RunSim("node", "kill", "gateway-0")
+	requireFinalRefusal(t, "completed session", session.waitForFailoverDecision(successor, request), "no record")
 }
 
 func TestOnlyTheOwnerRecoversASessionOfADeadGateway(t *testing.T) {

@@ -187,7 +187,9 @@ type FailoverQuery struct {
 	// The most answers with data that the sender takes.
 	AnswerCount uint32 `protobuf:"varint,8,opt,name=answer_count,json=answerCount,proto3" json:"answer_count,omitempty"`
 	// If set, the query asks for no data, and claims the session.
-	Commit        *FailoverCommit `protobuf:"bytes,9,opt,name=commit,proto3" json:"commit,omitempty"`
+	Commit *FailoverCommit `protobuf:"bytes,9,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The sender needs none of the guest's bytes. The answer has no data, and has_fin only if a gateway has acknowledged the FIN.
+	SkipsBytes    bool `protobuf:"varint,10,opt,name=skips_bytes,json=skipsBytes,proto3" json:"skips_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *FailoverQuery) GetCommit() *FailoverCommit {
 		return x.Commit
 	}
 	return nil
+}
+
+func (x *FailoverQuery) GetSkipsBytes() bool {
+	if x != nil {
+		return x.SkipsBytes
+	}
+	return false
 }
 
 // FailoverCommit takes a session whose record is still that of the answers with previous_term.
@@ -610,7 +619,7 @@ const file_ovgate_v1_failover_proto_rawDesc = "" +
 	"\x04sent\x18\x03 \x01(\aR\x04sent\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\aR\ttimestamp\x12'\n" +
 	"\x0fguest_timestamp\x18\x05 \x01(\aR\x0eguestTimestamp\x12!\n" +
-	"\fguest_window\x18\x06 \x01(\rR\vguestWindow\"\x9c\x02\n" +
+	"\fguest_window\x18\x06 \x01(\rR\vguestWindow\"\xbd\x02\n" +
 	"\rFailoverQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x13\n" +
 	"\x05vm_id\x18\x02 \x01(\fR\x04vmId\x12\x14\n" +
@@ -624,7 +633,10 @@ const file_ovgate_v1_failover_proto_rawDesc = "" +
 	"lostHolder\x12\x1a\n" +
 	"\bposition\x18\a \x01(\aR\bposition\x12!\n" +
 	"\fanswer_count\x18\b \x01(\rR\vanswerCount\x121\n" +
-	"\x06commit\x18\t \x01(\v2\x19.ovgate.v1.FailoverCommitR\x06commit\"\x84\x01\n" +
+	"\x06commit\x18\t \x01(\v2\x19.ovgate.v1.FailoverCommitR\x06commit\x12\x1f\n" +
+	"\vskips_bytes\x18\n" +
+	" \x01(\bR\n" +
+	"skipsBytes\"\x84\x01\n" +
 	"\x0eFailoverCommit\x12#\n" +
 	"\rprevious_term\x18\x01 \x01(\rR\fpreviousTerm\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\rR\x04term\x129\n" +

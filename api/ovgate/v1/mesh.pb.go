@@ -2251,7 +2251,9 @@ type SessionClaim struct {
 	// The sender is a tombstone that has found no holder, and will reset the guest.
 	IsOrphan bool `protobuf:"varint,246,opt,name=is_orphan,json=isOrphan,proto3" json:"is_orphan,omitempty"`
 	// A failover may have preceded the claim. Without a verified fence of the session, the outcome is CLAIM_OUTCOME_FENCE_LOST.
-	NeedsFence    bool `protobuf:"varint,247,opt,name=needs_fence,json=needsFence,proto3" json:"needs_fence,omitempty"`
+	NeedsFence bool `protobuf:"varint,247,opt,name=needs_fence,json=needsFence,proto3" json:"needs_fence,omitempty"`
+	// Set with is_orphan if the session allows failover: the dead gateway that has had it at the previous term.
+	LostHolder    uint64 `protobuf:"fixed64,248,opt,name=lost_holder,json=lostHolder,proto3" json:"lost_holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2335,6 +2337,13 @@ func (x *SessionClaim) GetNeedsFence() bool {
 	return false
 }
 
+func (x *SessionClaim) GetLostHolder() uint64 {
+	if x != nil {
+		return x.LostHolder
+	}
+	return 0
+}
+
 // SessionClaims goes from a gateway to a VM's host, which answers with ClaimResults. It is never held or forwarded.
 type SessionClaims struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2344,7 +2353,9 @@ type SessionClaims struct {
 	// At most 15.
 	Claims []*SessionClaim `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`
 	// Set only in a message without claims, which has no answer.
-	Notice        *TransferNotice `protobuf:"bytes,4,opt,name=notice,proto3" json:"notice,omitempty"`
+	Notice *TransferNotice `protobuf:"bytes,4,opt,name=notice,proto3" json:"notice,omitempty"`
+	// The same holds for this field.
+	ReplayNotice  *ReplayNotice `protobuf:"bytes,5,opt,name=replay_notice,json=replayNotice,proto3" json:"replay_notice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2407,6 +2418,85 @@ func (x *SessionClaims) GetNotice() *TransferNotice {
 	return nil
 }
 
+func (x *SessionClaims) GetReplayNotice() *ReplayNotice {
+	if x != nil {
+		return x.ReplayNotice
+	}
+	return nil
+}
+
+// ReplayNotice is a holder's word on a session that allows failover, where no packet or claim would carry it. It is not repeated.
+type ReplayNotice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These three are as in SessionClaim.
+	Connection uint64 `protobuf:"fixed64,1,opt,name=connection,proto3" json:"connection,omitempty"`
+	SessionId  uint64 `protobuf:"fixed64,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Term       uint32 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The client will not return, so the agent drops its replay record. Otherwise the sender has adopted
+	// the session after the guest's connection had closed.
+	HasEnded      bool `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayNotice) Reset() {
+	*x = ReplayNotice{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayNotice) ProtoMessage() {}
+
+func (x *ReplayNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayNotice.ProtoReflect.Descriptor instead.
+func (*ReplayNotice) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ReplayNotice) GetConnection() uint64 {
+	if x != nil {
+		return x.Connection
+	}
+	return 0
+}
+
+func (x *ReplayNotice) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *ReplayNotice) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplayNotice) GetHasEnded() bool {
+	if x != nil {
+		return x.HasEnded
+	}
+	return false
+}
+
 // TransferNotice precedes a session's transfer. The agent takes it as the successor's undecided claim, and so asks the
 // successor before it resets the guest at the sender's verdict.
 type TransferNotice struct {
@@ -2424,7 +2514,7 @@ type TransferNotice struct {
 
 func (x *TransferNotice) Reset() {
 	*x = TransferNotice{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2526,7 @@ func (x *TransferNotice) String() string {
 func (*TransferNotice) ProtoMessage() {}
 
 func (x *TransferNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2539,7 @@ func (x *TransferNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferNotice.ProtoReflect.Descriptor instead.
 func (*TransferNotice) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{26}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TransferNotice) GetSuccessor() uint64 {
@@ -2502,7 +2592,7 @@ type ClaimResult struct {
 
 func (x *ClaimResult) Reset() {
 	*x = ClaimResult{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2604,7 @@ func (x *ClaimResult) String() string {
 func (*ClaimResult) ProtoMessage() {}
 
 func (x *ClaimResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2617,7 @@ func (x *ClaimResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResult.ProtoReflect.Descriptor instead.
 func (*ClaimResult) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{27}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClaimResult) GetClaim() *SessionClaim {
@@ -2577,7 +2667,7 @@ type ClaimResults struct {
 
 func (x *ClaimResults) Reset() {
 	*x = ClaimResults{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2679,7 @@ func (x *ClaimResults) String() string {
 func (*ClaimResults) ProtoMessage() {}
 
 func (x *ClaimResults) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2692,7 @@ func (x *ClaimResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResults.ProtoReflect.Descriptor instead.
 func (*ClaimResults) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{28}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClaimResults) GetVmId() []byte {
@@ -2641,7 +2731,7 @@ type HolderQuery struct {
 
 func (x *HolderQuery) Reset() {
 	*x = HolderQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2743,7 @@ func (x *HolderQuery) String() string {
 func (*HolderQuery) ProtoMessage() {}
 
 func (x *HolderQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2756,7 @@ func (x *HolderQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderQuery.ProtoReflect.Descriptor instead.
 func (*HolderQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{29}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HolderQuery) GetVmId() []byte {
@@ -2710,7 +2800,7 @@ type HolderDenial struct {
 
 func (x *HolderDenial) Reset() {
 	*x = HolderDenial{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2812,7 @@ func (x *HolderDenial) String() string {
 func (*HolderDenial) ProtoMessage() {}
 
 func (x *HolderDenial) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2825,7 @@ func (x *HolderDenial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderDenial.ProtoReflect.Descriptor instead.
 func (*HolderDenial) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{30}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HolderDenial) GetDenied() *HolderQuery {
@@ -2764,7 +2854,7 @@ type SilenceQuery struct {
 
 func (x *SilenceQuery) Reset() {
 	*x = SilenceQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2866,7 @@ func (x *SilenceQuery) String() string {
 func (*SilenceQuery) ProtoMessage() {}
 
 func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +2879,7 @@ func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceQuery.ProtoReflect.Descriptor instead.
 func (*SilenceQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{31}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SilenceQuery) GetIncarnation() uint64 {
@@ -2819,7 +2909,7 @@ type SilenceConfirmation struct {
 
 func (x *SilenceConfirmation) Reset() {
 	*x = SilenceConfirmation{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +2921,7 @@ func (x *SilenceConfirmation) String() string {
 func (*SilenceConfirmation) ProtoMessage() {}
 
 func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +2934,7 @@ func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceConfirmation.ProtoReflect.Descriptor instead.
 func (*SilenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{32}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SilenceConfirmation) GetIncarnation() uint64 {
@@ -2881,7 +2971,7 @@ type SilenceObjection struct {
 
 func (x *SilenceObjection) Reset() {
 	*x = SilenceObjection{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +2983,7 @@ func (x *SilenceObjection) String() string {
 func (*SilenceObjection) ProtoMessage() {}
 
 func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +2996,7 @@ func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceObjection.ProtoReflect.Descriptor instead.
 func (*SilenceObjection) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{33}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SilenceObjection) GetIncarnation() uint64 {
@@ -2940,7 +3030,7 @@ type VerdictQuery struct {
 
 func (x *VerdictQuery) Reset() {
 	*x = VerdictQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3042,7 @@ func (x *VerdictQuery) String() string {
 func (*VerdictQuery) ProtoMessage() {}
 
 func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3055,7 @@ func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictQuery.ProtoReflect.Descriptor instead.
 func (*VerdictQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{34}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *VerdictQuery) GetIncarnation() uint64 {
@@ -2985,7 +3075,7 @@ type RebootQuery struct {
 
 func (x *RebootQuery) Reset() {
 	*x = RebootQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3087,7 @@ func (x *RebootQuery) String() string {
 func (*RebootQuery) ProtoMessage() {}
 
 func (x *RebootQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3100,7 @@ func (x *RebootQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
 func (*RebootQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{35}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RebootQuery) GetId() uint64 {
@@ -3037,7 +3127,7 @@ type RebootReply struct {
 
 func (x *RebootReply) Reset() {
 	*x = RebootReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[36]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3139,7 @@ func (x *RebootReply) String() string {
 func (*RebootReply) ProtoMessage() {}
 
 func (x *RebootReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[36]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3152,7 @@ func (x *RebootReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
 func (*RebootReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{36}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RebootReply) GetId() uint64 {
@@ -3241,7 +3331,7 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
 	"GuestReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12$\n" +
-	"\x0emay_have_guest\x18\x02 \x01(\bR\fmayHaveGuest\"\x88\x02\n" +
+	"\x0emay_have_guest\x18\x02 \x01(\bR\fmayHaveGuest\"\xaa\x02\n" +
 	"\fSessionClaim\x12\x1e\n" +
 	"\n" +
 	"connection\x18\x01 \x01(\x06R\n" +
@@ -3253,12 +3343,23 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\bprogress\x18\xf5\x01 \x01(\v2\x1d.ovgate.v1.ConnectionProgressR\bprogress\x12\x1c\n" +
 	"\tis_orphan\x18\xf6\x01 \x01(\bR\bisOrphan\x12 \n" +
 	"\vneeds_fence\x18\xf7\x01 \x01(\bR\n" +
-	"needsFence\"\x9e\x01\n" +
+	"needsFence\x12 \n" +
+	"\vlost_holder\x18\xf8\x01 \x01(\x06R\n" +
+	"lostHolder\"\xdc\x01\n" +
 	"\rSessionClaims\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
 	"\x06claims\x18\x03 \x03(\v2\x17.ovgate.v1.SessionClaimR\x06claims\x121\n" +
-	"\x06notice\x18\x04 \x01(\v2\x19.ovgate.v1.TransferNoticeR\x06notice\"\xa2\x01\n" +
+	"\x06notice\x18\x04 \x01(\v2\x19.ovgate.v1.TransferNoticeR\x06notice\x12<\n" +
+	"\rreplay_notice\x18\x05 \x01(\v2\x17.ovgate.v1.ReplayNoticeR\freplayNotice\"~\n" +
+	"\fReplayNotice\x12\x1e\n" +
+	"\n" +
+	"connection\x18\x01 \x01(\x06R\n" +
+	"connection\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x02 \x01(\x06R\tsessionId\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\rR\x04term\x12\x1b\n" +
+	"\thas_ended\x18\x04 \x01(\bR\bhasEnded\"\xa2\x01\n" +
 	"\x0eTransferNotice\x12\x1c\n" +
 	"\tsuccessor\x18\x01 \x01(\x06R\tsuccessor\x12\x1e\n" +
 	"\n" +
@@ -3336,7 +3437,7 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(ClaimOutcome)(0),           // 1: ovgate.v1.ClaimOutcome
@@ -3366,25 +3467,26 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*GuestReply)(nil),          // 25: ovgate.v1.GuestReply
 	(*SessionClaim)(nil),        // 26: ovgate.v1.SessionClaim
 	(*SessionClaims)(nil),       // 27: ovgate.v1.SessionClaims
-	(*TransferNotice)(nil),      // 28: ovgate.v1.TransferNotice
-	(*ClaimResult)(nil),         // 29: ovgate.v1.ClaimResult
-	(*ClaimResults)(nil),        // 30: ovgate.v1.ClaimResults
-	(*HolderQuery)(nil),         // 31: ovgate.v1.HolderQuery
-	(*HolderDenial)(nil),        // 32: ovgate.v1.HolderDenial
-	(*SilenceQuery)(nil),        // 33: ovgate.v1.SilenceQuery
-	(*SilenceConfirmation)(nil), // 34: ovgate.v1.SilenceConfirmation
-	(*SilenceObjection)(nil),    // 35: ovgate.v1.SilenceObjection
-	(*VerdictQuery)(nil),        // 36: ovgate.v1.VerdictQuery
-	(*RebootQuery)(nil),         // 37: ovgate.v1.RebootQuery
-	(*RebootReply)(nil),         // 38: ovgate.v1.RebootReply
-	(*Signed)(nil),              // 39: ovgate.v1.Signed
-	(*ConnectionUpdate)(nil),    // 40: ovgate.v1.ConnectionUpdate
-	(*ConnectionAck)(nil),       // 41: ovgate.v1.ConnectionAck
-	(*HealthReport)(nil),        // 42: ovgate.v1.HealthReport
-	(*FailoverQuery)(nil),       // 43: ovgate.v1.FailoverQuery
-	(*FailoverAnswer)(nil),      // 44: ovgate.v1.FailoverAnswer
-	(*Location)(nil),            // 45: ovgate.v1.Location
-	(*ConnectionProgress)(nil),  // 46: ovgate.v1.ConnectionProgress
+	(*ReplayNotice)(nil),        // 28: ovgate.v1.ReplayNotice
+	(*TransferNotice)(nil),      // 29: ovgate.v1.TransferNotice
+	(*ClaimResult)(nil),         // 30: ovgate.v1.ClaimResult
+	(*ClaimResults)(nil),        // 31: ovgate.v1.ClaimResults
+	(*HolderQuery)(nil),         // 32: ovgate.v1.HolderQuery
+	(*HolderDenial)(nil),        // 33: ovgate.v1.HolderDenial
+	(*SilenceQuery)(nil),        // 34: ovgate.v1.SilenceQuery
+	(*SilenceConfirmation)(nil), // 35: ovgate.v1.SilenceConfirmation
+	(*SilenceObjection)(nil),    // 36: ovgate.v1.SilenceObjection
+	(*VerdictQuery)(nil),        // 37: ovgate.v1.VerdictQuery
+	(*RebootQuery)(nil),         // 38: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 39: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 40: ovgate.v1.Signed
+	(*ConnectionUpdate)(nil),    // 41: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),       // 42: ovgate.v1.ConnectionAck
+	(*HealthReport)(nil),        // 43: ovgate.v1.HealthReport
+	(*FailoverQuery)(nil),       // 44: ovgate.v1.FailoverQuery
+	(*FailoverAnswer)(nil),      // 45: ovgate.v1.FailoverAnswer
+	(*Location)(nil),            // 46: ovgate.v1.Location
+	(*ConnectionProgress)(nil),  // 47: ovgate.v1.ConnectionProgress
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	4,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
@@ -3392,61 +3494,62 @@ var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	13, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
 	14, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
 	15, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
-	33, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
-	34, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
-	36, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	39, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	37, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
-	38, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	34, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
+	35, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
+	37, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
+	40, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	38, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	39, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
 	7,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
 	8,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
-	40, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
-	41, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
-	35, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
+	41, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
+	42, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
+	36, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
 	9,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
 	10, // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
 	11, // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
-	39, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
+	40, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
 	17, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
 	18, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
 	16, // 22: ovgate.v1.MeshMessage.rate_limit:type_name -> ovgate.v1.RateLimit
 	19, // 23: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
 	21, // 24: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
 	22, // 25: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
-	39, // 26: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
+	40, // 26: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
 	20, // 27: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
 	24, // 28: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
 	25, // 29: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
-	39, // 30: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
+	40, // 30: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
 	23, // 31: ovgate.v1.MeshMessage.fallback_ack:type_name -> ovgate.v1.FallbackAck
 	27, // 32: ovgate.v1.MeshMessage.session_claims:type_name -> ovgate.v1.SessionClaims
-	30, // 33: ovgate.v1.MeshMessage.claim_results:type_name -> ovgate.v1.ClaimResults
-	31, // 34: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
-	32, // 35: ovgate.v1.MeshMessage.holder_denial:type_name -> ovgate.v1.HolderDenial
-	42, // 36: ovgate.v1.MeshMessage.health_report:type_name -> ovgate.v1.HealthReport
-	43, // 37: ovgate.v1.MeshMessage.failover_query:type_name -> ovgate.v1.FailoverQuery
-	44, // 38: ovgate.v1.MeshMessage.failover_answer:type_name -> ovgate.v1.FailoverAnswer
-	39, // 39: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	31, // 33: ovgate.v1.MeshMessage.claim_results:type_name -> ovgate.v1.ClaimResults
+	32, // 34: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
+	33, // 35: ovgate.v1.MeshMessage.holder_denial:type_name -> ovgate.v1.HolderDenial
+	43, // 36: ovgate.v1.MeshMessage.health_report:type_name -> ovgate.v1.HealthReport
+	44, // 37: ovgate.v1.MeshMessage.failover_query:type_name -> ovgate.v1.FailoverQuery
+	45, // 38: ovgate.v1.MeshMessage.failover_answer:type_name -> ovgate.v1.FailoverAnswer
+	40, // 39: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
 	6,  // 40: ovgate.v1.Heartbeat.feed_status:type_name -> ovgate.v1.FeedStatus
 	5,  // 41: ovgate.v1.Heartbeat.link_health:type_name -> ovgate.v1.LinkHealth
-	39, // 42: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
-	45, // 43: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	40, // 42: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	46, // 43: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
 	0,  // 44: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	45, // 45: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	45, // 46: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
-	39, // 47: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
-	46, // 48: ovgate.v1.SessionClaim.progress:type_name -> ovgate.v1.ConnectionProgress
+	46, // 45: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	46, // 46: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
+	40, // 47: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
+	47, // 48: ovgate.v1.SessionClaim.progress:type_name -> ovgate.v1.ConnectionProgress
 	26, // 49: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
-	28, // 50: ovgate.v1.SessionClaims.notice:type_name -> ovgate.v1.TransferNotice
-	26, // 51: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
-	1,  // 52: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
-	29, // 53: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
-	31, // 54: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	29, // 50: ovgate.v1.SessionClaims.notice:type_name -> ovgate.v1.TransferNotice
+	28, // 51: ovgate.v1.SessionClaims.replay_notice:type_name -> ovgate.v1.ReplayNotice
+	26, // 52: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
+	1,  // 53: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
+	30, // 54: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
+	32, // 55: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -3504,7 +3607,7 @@ func file_ovgate_v1_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -458,8 +458,10 @@ type FailoverRequest struct {
 	SentOffset         uint64 `protobuf:"varint,4,opt,name=sent_offset,json=sentOffset,proto3" json:"sent_offset,omitempty"`
 	CreditLimit        uint64 `protobuf:"varint,5,opt,name=credit_limit,json=creditLimit,proto3" json:"credit_limit,omitempty"`
 	HasSentFin         bool   `protobuf:"varint,6,opt,name=has_sent_fin,json=hasSentFin,proto3" json:"has_sent_fin,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The client has closed the session and takes no more bytes, so the lost holder may have discarded some.
+	IsDiscarding  bool `protobuf:"varint,7,opt,name=is_discarding,json=isDiscarding,proto3" json:"is_discarding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FailoverRequest) Reset() {
@@ -530,6 +532,13 @@ func (x *FailoverRequest) GetCreditLimit() uint64 {
 func (x *FailoverRequest) GetHasSentFin() bool {
 	if x != nil {
 		return x.HasSentFin
+	}
+	return false
+}
+
+func (x *FailoverRequest) GetIsDiscarding() bool {
+	if x != nil {
+		return x.IsDiscarding
 	}
 	return false
 }
@@ -1299,7 +1308,7 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x124\n" +
 	"\bdownload\x18\x04 \x01(\v2\x18.ovgate.v1.ReceiverStateR\bdownload\x127\n" +
-	"\bfailover\x18\xf5\x01 \x01(\v2\x1a.ovgate.v1.FailoverRequestR\bfailover\"\xf4\x01\n" +
+	"\bfailover\x18\xf5\x01 \x01(\v2\x1a.ovgate.v1.FailoverRequestR\bfailover\"\x99\x02\n" +
 	"\x0fFailoverRequest\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\x06ticket\x12\x1f\n" +
 	"\vlost_holder\x18\x02 \x01(\x06R\n" +
@@ -1309,7 +1318,8 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"sentOffset\x12!\n" +
 	"\fcredit_limit\x18\x05 \x01(\x04R\vcreditLimit\x12 \n" +
 	"\fhas_sent_fin\x18\x06 \x01(\bR\n" +
-	"hasSentFin\"\xa3\x01\n" +
+	"hasSentFin\x12#\n" +
+	"\ris_discarding\x18\a \x01(\bR\fisDiscarding\"\xa3\x01\n" +
 	"\bAttached\x120\n" +
 	"\x06upload\x18\x01 \x01(\v2\x18.ovgate.v1.ReceiverStateR\x06upload\x12!\n" +
 	"\vincarnation\x18\x82\x01 \x01(\x06R\vincarnation\x12\x15\n" +

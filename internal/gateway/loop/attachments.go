@@ -117,6 +117,7 @@ func (all *Attachments) setMoved(h *holding, redirect *ovgatev1.Redirect) {
 }
 
 func (s *relay) EndReattachment(failure *ovgatev1.Failure) {
+	s.sendReplayNotice(true)
 	all := s.loop.config.Attachments
 	all.mutex.Lock()
 	defer all.mutex.Unlock()

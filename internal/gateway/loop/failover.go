@@ -10,6 +10,7 @@ import (
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 	"github.com/ovgate/ovgate/internal/protocol/tunnel"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 )
 
 // maxUnmarkedSize is the number of confirmed bytes that an agent may keep until the connection's next packet.
@@ -22,6 +23,8 @@ type FailoverFleet interface {
 	// GetKeyPair returns the certificate with which SignFailoverTicket would sign now.
 	GetKeyPair() *tls.Certificate
 	SignFailoverTicket(ticket *ovgatev1.FailoverTicket) (*ovgatev1.Signed, error)
+	// RefreshLocation returns the newest location of the VM that was at known.
+	RefreshLocation(known model.Location) model.Location
 	// AdmitFailover is AdmitTransfer for a session whose holder has died.
 	AdmitFailover(request *Request) error
 }
@@ -30,7 +33,7 @@ type FailoverFleet interface {
 type protection struct {
 	// ticketKeyPair has signed the last ticket on the client's present connection.
 	ticketKeyPair *tls.Certificate
-	// markedOffset is the client's confirmed offset in the last packet to the guest.
+	// markedOffset is the session's replay offset in the last packet to the guest.
 	markedOffset frame.Offset
 }
 
@@ -76,7 +79,7 @@ func (s *relay) sendFailoverTicket() {
 // markPacket tells the agent which of the guest's bytes the client has.
 func (leg *guestLeg) markPacket(datagram []byte) {
 	if leg.isRelaying() && leg.holding != nil {
-		offset := leg.session.machine.GetConfirmedOffset()
+		offset := leg.session.machine.GetReplayOffset()
 		leg.holding.protection.markedOffset = offset
 		tunnel.NewReplayMark(leg.conn.GetFirstGuestSequence() + uint32(offset)).Encode(datagram)
 	}
@@ -85,10 +88,34 @@ func (leg *guestLeg) markPacket(datagram []byte) {
 // releaseReplayBytes follows the client's Ack. At the end of a download, no other packet would carry the mark.
 func (s *relay) releaseReplayBytes() {
 	if leg := s.guest; leg != nil && leg.isProtected && leg.holding != nil {
-		if offset := s.machine.GetConfirmedOffset(); offset == s.machine.ToClient.Offset() && offset-leg.holding.protection.markedOffset > maxUnmarkedSize {
+		if offset := s.machine.GetReplayOffset(); offset == s.machine.ToClient.Offset() && offset-leg.holding.protection.markedOffset > maxUnmarkedSize {
 			leg.conn.RepeatAck()
 		}
 	}
+}
+
+// mayFailOver reports whether an agent may have a replay record of the session.
+func (s *relay) mayFailOver() bool { return s.request.AllowsFailover && s.holding != nil }
+
+// getEndReason replaces the reason of a session that another gateway may recover.
+func (s *relay) getEndReason(reason string) string {
+	if s.mayFailOver() && s.loop.isStopping && reason == wire.FormatErrorCode(ovgatev1.ErrorCode_ERROR_CODE_GATEWAY_LOST) {
+		return ReasonLeftForFailover
+	}
+	return reason
+}
+
+// sendReplayNotice keeps the agent's record current after the guest's connection has closed, when no packet or claim follows.
+func (s *relay) sendReplayNotice(hasEnded bool) {
+	// The end of the incarnation does not end the session.
+	if !s.mayFailOver() || s.loop.isStopping {
+		return
+	}
+	all, key := s.loop.transfers, s.holding.key
+	_, term := all.table.GetHolder(key)
+	notice := &ovgatev1.ReplayNotice{Connection: wire.EncodeConnectionKey(key.ConnectionKey), SessionId: uint64(key.Session), Term: uint32(term), HasEnded: hasEnded}
+	all.SendToHost(all.RefreshLocation(s.holding.target.Location).Host.Name,
+		&ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_SessionClaims{SessionClaims: &ovgatev1.SessionClaims{VmId: key.VM[:], ReplayNotice: notice}}})
 }
 
 // addProgress completes the claims of the protected legs, and reports whether there are any.

@@ -56,6 +56,8 @@ const (
 const (
 	ReasonTransferred = "transferred"
 	ReasonDiscarded   = "discarded"
+	// ReasonLeftForFailover follows the end of the incarnation.
+	ReasonLeftForFailover = "left_for_failover"
 )
 
 // holding is the loop's side of a record in its transfer.Table.

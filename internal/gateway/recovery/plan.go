@@ -47,6 +47,8 @@ type Plan struct {
 	// download holds the guest's bytes from the client's offset on. hasGuestFin is set if the FIN follows them.
 	download    []byte
 	hasGuestFin bool
+	// discardedSize is the wrapped number of the guest's bytes after the client's offset that a closed session skips.
+	discardedSize uint32
 	// The guest has acknowledged the client's stream up to acknowledged, and may have it up to sent. The FIN counts as a byte.
 	acknowledged, sent uint64
 }
@@ -72,7 +74,7 @@ func NewPlan(ticket *ovgatev1.FailoverTicket, attach *ovgatev1.Attach) (*Plan, e
 
 // getGuestSequence returns RCV.NXT after the bytes that the Plan has.
 func (plan *Plan) getGuestSequence() uint32 {
-	sequence := plan.ticket.Session.Guest.Receive.First + uint32(plan.attach.Download.Offset) + uint32(len(plan.download))
+	sequence := plan.ticket.Session.Guest.Receive.First + uint32(plan.attach.Download.Offset) + plan.discardedSize + uint32(len(plan.download))
 	if plan.hasGuestFin {
 		sequence++
 	}
@@ -86,7 +88,10 @@ func (plan *Plan) getClientSequence(offset uint64) uint32 {
 
 // GetQuery returns the query for what the Plan lacks.
 func (plan *Plan) GetQuery() model.FailoverQuery {
-	return model.FailoverQuery{Connection: plan.Key.ConnectionKey, Session: plan.Key.Session, LostHolder: model.IncarnationID(plan.request.LostHolder), Position: plan.getGuestSequence()}
+	return model.FailoverQuery{
+		Connection: plan.Key.ConnectionKey, Session: plan.Key.Session, LostHolder: model.IncarnationID(plan.request.LostHolder),
+		Position: plan.getGuestSequence(), SkipsBytes: plan.request.IsDiscarding,
+	}
 }
 
 // AddAnswer takes an answer with model.FailoverAvailable to query, whose data begins offset bytes after the query's
@@ -97,6 +102,10 @@ func (plan *Plan) AddAnswer(query model.FailoverQuery, record model.FailoverResu
 	}
 	plan.Record = record
 	if plan.hasGuestFin {
+		return true
+	}
+	if plan.request.IsDiscarding {
+		plan.skipAcknowledgedBytes()
 		return true
 	}
 	// A guest may send beyond its window. No gateway has acknowledged those bytes.
@@ -111,8 +120,17 @@ func (plan *Plan) AddAnswer(query model.FailoverQuery, record model.FailoverResu
 	return isComplete
 }
 
-// HasBothFins reports whether the client and the guest have ended their streams.
-func (plan *Plan) HasBothFins() bool { return plan.hasGuestFin && plan.request.HasSentFin }
+// skipAcknowledgedBytes continues at the last ACK that the guest has, unless the client has bytes beyond that. The guest repeats the rest.
+func (plan *Plan) skipAcknowledgedBytes() {
+	record, position := plan.Record, plan.getGuestSequence()
+	if position-record.Progress.Received <= tcp.MaxWindow {
+		return
+	}
+	plan.discardedSize = record.Progress.Received - position
+	if plan.hasGuestFin = record.HasFin && record.Size == 0; plan.hasGuestFin {
+		plan.discardedSize--
+	}
+}
 
 // PlanResend returns the part of the client's stream that BuildSnapshot needs. It fails if the client's offsets contradict the agent's record.
 func (plan *Plan) PlanResend() (start, end frame.Offset, err error) {
@@ -168,6 +186,8 @@ func (plan *Plan) BuildSnapshot(upload []byte, guestWindow int, now time.Time) *
 		OutputReservation: uint32(sentSize),
 		Attachment:        &ovgatev1.AttachmentSnapshot{Counter: plan.attach.Counter - 1, SilentSinceAtNs: int64(frozenAt)},
 	}
+	snapshot.Streams.IsDiscarding, snapshot.Streams.HasDiscardedData = request.IsDiscarding, plan.discardedSize > 0
+	snapshot.Streams.ToClient.Receiver.Offset += uint64(plan.discardedSize)
 	plan.completeSender(snapshot.Guest.Send, upload[:tailSize], upload[tailSize:])
 	plan.completeConnection(snapshot.Guest, guestWindow-unsentSize)
 	return snapshot

@@ -175,6 +175,8 @@ type record struct {
 	allowsFailover, isFenceLost bool
 	// isUngranted is set until the first grant of the present term.
 	isUngranted bool
+	// lostHolder is the gateway that a Resetting record has followed last, if the session allows failover.
+	lostHolder model.IncarnationID
 	// hadTombstone makes a discarded session a tombstone again.
 	hadTombstone bool
 	// search is nil unless the state is Searching.

@@ -91,6 +91,9 @@ func (r *record) resetAbove(term model.Term) {
 		return
 	}
 	wasResetting := r.state == Resetting
+	if r.lostHolder = 0; r.allowsFailover {
+		r.lostHolder = r.current.peer
+	}
 	r.state, r.Term, r.current, r.search, r.isFenced, r.isUngranted = Resetting, next, exchange{}, nil, true, true
 	if !wasResetting {
 		r.emit(EventOrphaned)

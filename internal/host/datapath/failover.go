@@ -63,7 +63,7 @@ func (plane *Plane) hasVerdict(gateway model.IncarnationID) bool {
 func (plane *Plane) QueryFailover(id model.VMID, epoch model.Epoch, query model.FailoverQuery, limit int) (result model.FailoverResult, data []byte) {
 	result = plane.decideFailover(id, func(attached *Attachment) model.FailoverResult {
 		result := attached.connections.QueryFailover(query, epoch, attached.Epoch(), plane.hasVerdict)
-		if result.Outcome == model.FailoverAvailable {
+		if result.Outcome == model.FailoverAvailable && result.Size > 0 {
 			data = attached.connections.ReadReplay(query, limit)
 		}
 		return result
@@ -81,6 +81,18 @@ func (plane *Plane) CommitFailover(gateway model.IncarnationID, id model.VMID, e
 		}
 		return result
 	})
+}
+
+// ApplyReplayNotice is conntrack.Table.ApplyReplayNotice for the VM id, which may be paused.
+func (plane *Plane) ApplyReplayNotice(gateway model.IncarnationID, id model.VMID, claim model.SessionClaim, hasEnded bool) {
+	if attached := plane.GetAttachment(id); attached != nil {
+		attached.deliveryMutex.Lock()
+		defer attached.deliveryMutex.Unlock()
+		attached.mutex.Lock()
+		defer attached.mutex.Unlock()
+		attached.connections.ApplyReplayNotice(gateway, claim, hasEnded)
+		attached.countReplaySizeLocked()
+	}
 }
 
 // decideFailover calls decide under the locks of decideClaims, unless the VM does not run here.

@@ -42,6 +42,7 @@ func DecodeProgress(message *ovgatev1.ConnectionProgress) *model.Progress {
 func EncodeFailoverQuery(query model.FailoverQuery, commit *model.FailoverCommit) *ovgatev1.FailoverQuery {
 	message := &ovgatev1.FailoverQuery{
 		Connection: EncodeConnectionKey(query.Connection), SessionId: uint64(query.Session), LostHolder: uint64(query.LostHolder), Position: query.Position,
+		SkipsBytes: query.SkipsBytes,
 	}
 	if commit != nil {
 		message.Commit = &ovgatev1.FailoverCommit{PreviousTerm: uint32(commit.PreviousTerm), Term: uint32(commit.Term), Progress: EncodeProgress(&commit.Progress)}
@@ -53,7 +54,7 @@ func EncodeFailoverQuery(query model.FailoverQuery, commit *model.FailoverCommit
 func DecodeFailoverQuery(message *ovgatev1.FailoverQuery) (query model.FailoverQuery, commit *model.FailoverCommit) {
 	query = model.FailoverQuery{
 		Connection: DecodeConnectionKey(message.GetConnection()), Session: model.SessionID(message.GetSessionId()),
-		LostHolder: model.IncarnationID(message.GetLostHolder()), Position: message.GetPosition(),
+		LostHolder: model.IncarnationID(message.GetLostHolder()), Position: message.GetPosition(), SkipsBytes: message.GetSkipsBytes(),
 	}
 	if progress := DecodeProgress(message.GetCommit().GetProgress()); progress != nil {
 		commit = &model.FailoverCommit{PreviousTerm: model.Term(message.Commit.PreviousTerm), Term: model.Term(message.Commit.Term), Progress: *progress}

@@ -21,9 +21,14 @@ func TestFailoverMessagesAreNoLargerThanClaimResults(t *testing.T) {
 	for range MaxProgressClaimCount {
 		claims.Claims = append(claims.Claims, EncodeSessionClaim(claim))
 	}
+	orphans := &ovgatev1.SessionClaims{}
+	claim.Progress, claim.LostHolder = nil, 1
+	for range MaxSessionClaimCount {
+		orphans.Claims = append(orphans.Claims, EncodeSessionClaim(claim))
+	}
 	answer := EncodeFailoverResult(model.FailoverResult{Outcome: model.FailoverAvailable, Holder: 1, Term: most, Progress: progress, Size: math.MaxInt32, HasFin: true})
 	answer.Id, answer.Offset, answer.Data, answer.IsLast = 1, most, make([]byte, MaxFailoverDataSize), true
-	for _, message := range []proto.Message{claims, answer} {
+	for _, message := range []proto.Message{claims, orphans, answer} {
 		if size, limit := proto.Size(message), proto.Size(results); size > limit {
 			t.Errorf("%s has %d bytes, expected at most %d", proto.MessageName(message), size, limit)
 		}

@@ -93,6 +93,29 @@ func (table *Table) applyClaimedProgress(key Key, progress *model.Progress) {
 	}
 }
 
+// ApplyReplayNotice takes the word of sender that it holds the session of claim, or that its client will not return.
+func (table *Table) ApplyReplayNotice(sender model.IncarnationID, claim model.SessionClaim, hasEnded bool) {
+	switch present := table.fences[claim.Connection]; {
+	case present.session != claim.Session || claim.Term < present.term || claim.Term == present.term && sender != present.holder:
+	case hasEnded:
+		table.removeReplay(claim.Connection)
+	default:
+		table.followTransfer(claim.Connection, sender, claim.Term)
+	}
+}
+
+// followTransfer takes a committed transfer whose successor has had no grant, and so has not changed the
+// guest's connection. The record stays valid, and a failover now depends on the verdict on holder.
+func (table *Table) followTransfer(key Key, holder model.IncarnationID, term model.Term) {
+	present, value := table.fences[key], table.entries[key]
+	if record := table.findFailoverRecord(key); record != nil && term > present.term {
+		present.holder, present.term, value.incarnation, record.WaitStart = holder, term, holder, 0
+		table.setFence(key, present)
+		table.setEntry(key, value)
+		delete(table.inquiries, key)
+	}
+}
+
 // findFailoverRecord returns nil unless the connection allows failover.
 func (table *Table) findFailoverRecord(key Key) *replay.Record {
 	record := table.replays[key]
@@ -122,6 +145,10 @@ func (table *Table) QueryFailover(query model.FailoverQuery, queryEpoch, running
 			table.openInquiry(key)
 		}
 		result.Outcome = model.FailoverHeld
+		return result
+	}
+	if query.SkipsBytes {
+		result.Outcome, result.Progress, result.HasFin = model.FailoverAvailable, record.GetProgress(), record.IsFinAcknowledged()
 		return result
 	}
 	size, hasFin, isCovered := record.FindBytes(seqnum.Value(query.Position))

@@ -48,6 +48,9 @@ func (table *Table) ApplyClaim(claimant model.IncarnationID, claim model.Session
 		return model.ClaimResult{Claim: claim, Outcome: model.ClaimNotRunning}, nil
 	}
 	key := claim.Connection
+	if present := table.fences[key]; claim.LostHolder != 0 && claim.Term > model.FirstTerm && present.session == claim.Session && present.holder == claimant {
+		table.followTransfer(key, claim.LostHolder, claim.Term-1)
+	}
 	present, isFenced := table.fences[key]
 	value := table.entries[key]
 	result = model.ClaimResult{Claim: claim, Holder: value.incarnation}

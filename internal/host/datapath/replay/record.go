@@ -101,6 +101,11 @@ func (r *Record) IsComplete() bool { return r.isComplete }
 // GetProgress returns the connection's numbers.
 func (r *Record) GetProgress() model.Progress { return r.progress }
 
+// IsFinAcknowledged reports whether the guest has been given an ACK for its FIN.
+func (r *Record) IsFinAcknowledged() bool {
+	return r.hasFin && r.finSequence+1 == seqnum.Value(r.progress.Received)
+}
+
 // Size returns the number of bytes that the Record holds, with its gaps.
 func (r *Record) Size() int { return r.queue.Len() }
 
