@@ -171,6 +171,7 @@ func (conn *Conn) describeFailover(gateway *holder) *ovgatev1.FailoverRequest {
 	return &ovgatev1.FailoverRequest{
 		Ticket: conn.failover.ticket, LostHolder: gateway.lostHolder, AcknowledgedOffset: uint64(conn.failover.acknowledged),
 		SentOffset: uint64(upload.SentOffset()), CreditLimit: uint64(upload.SentOffset()) + uint64(upload.Credit()), HasSentFin: upload.HasSentFin(),
+		IsDiscarding: conn.isCloseDue,
 	}
 }
 
