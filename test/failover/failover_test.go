@@ -204,5 +204,12 @@ func TestSessionsOutlastAGatewayThatEndsItself(t *testing.T) {
 	fleet.RunSim("fault", "heal")
 	requireSuccess(t, sessions[0].Exchange(2*duplex.Timeout))
 	duplex.RequireExchange(t, sessions...)
+	log, err := os.ReadFile(fleet.Directory + "/logs/gateway-0.log")
+	requireSuccess(t, err)
+	for session, expected := range map[*duplex.Session]bool{plain[0]: true, sessions[0]: false} {
+		if hasRecord := strings.Contains(string(log), "event=session_close session="+session.Client.Info().SessionID); hasRecord != expected {
+			t.Errorf("the lost gateway has a close record of %s: %t, expected %t", session, hasRecord, expected)
+		}
+	}
 	duplex.RequireClose(t, sessions...)
 }
