@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -43,6 +44,8 @@ var (
 type reattachment struct {
 	// previous is nil, or the last attached connection while a later one attaches. Its RST would start the gateway's short timeout.
 	previous *connection
+	// unanswered stay open for as long as previous.
+	unanswered unansweredConnections
 	// cancel is nil unless an attempt runs.
 	cancel           context.CancelFunc
 	counter          uint64
@@ -147,6 +150,7 @@ func (c *connection) replaceConnection(ctx context.Context, gateway *holder) err
 		next.transport.Close()
 		return errRecovered
 	}
+	conn.reattachment.unanswered.addIfUnanswered(c)
 	c.markLost()
 	conn.reattachment.startedAt = cmp.Or(conn.reattachment.startedAt, conn.heardAt)
 	conn.mutex.Unlock()
@@ -163,6 +167,8 @@ func (c *connection) replaceConnection(ctx context.Context, gateway *holder) err
 		obsolete = next
 	case state.previous == nil:
 		state.previous, obsolete = c, nil
+	case slices.Contains(state.unanswered, c):
+		obsolete = nil
 	}
 	if obsolete != next {
 		conn.current, conn.heartbeatSource = next, heartbeatsInFrames
@@ -209,6 +215,11 @@ func (conn *Conn) verifyHolder(ctx context.Context, expected *holder, state tls.
 		err = verify(rotation.verifier)
 	}
 	if err != nil {
+		if successor := conn.client.decodeStapledSuccessor(state); successor != nil {
+			err = verify(successor)
+		}
+	}
+	if err != nil {
 		if successor := conn.client.fetchSuccessor(ctx); successor != nil {
 			err = verify(successor)
 		}
@@ -228,6 +239,7 @@ func (c *connection) sendAttach() error {
 	conn.mutex.Lock()
 	conn.reattachment.counter++
 	attach := &ovgatev1.Attach{SessionId: conn.id, Counter: conn.reattachment.counter, Download: conn.download.State(), Failover: conn.describeFailover(c.peer)}
+	attach.KeepsConnection = conn.reattachment.unanswered.hasCapacity()
 	c.attach, c.statedLimit = attach, conn.download.CreditLimit()
 	conn.mutex.Unlock()
 	if err := frame.SignAttach(attach, c.tls.ConnectionState(), conn.client.getAttachKey()); err != nil {
@@ -259,6 +271,7 @@ func (c *connection) handleAttached(payload []byte) ([]byte, error) {
 	}
 	state := &conn.reattachment
 	go c.replayStream(state.previous)
+	state.unanswered.closeConnections()
 	c.state, c.attach, conn.gatewayTimeoutMillis = stateReplaying, nil, attached.ClientTimeoutMs
 	state.previous, state.backoff, state.retryAt, state.startedAt = nil, 0, 0, 0
 	conn.monitor.clearBrokerBackoff() // The network has returned.
@@ -274,6 +287,9 @@ func (c *connection) handleAttached(payload []byte) ([]byte, error) {
 	reply := frame.AppendOffset(nil, frame.TypeAck, c.ackedOffset)
 	if increment := conn.download.CreditLimit() - c.statedLimit; increment > 0 {
 		reply = frame.AppendCredit(reply, int(increment))
+	}
+	if conn.hasDiscardedData {
+		reply = frame.AppendHeader(reply, frame.TypeDiscard, 0)
 	}
 	return reply, nil
 }

@@ -33,6 +33,7 @@ var (
 	errSuccessorUnreached = errors.New("the two processes do not reach each other's cluster port over TCP; a firewall must pass it")
 	// errSuccessorFinished follows this incarnation's verdict, after which the successor waits for no finish step.
 	errSuccessorFinished = errors.New("the new process has taken over")
+	errOtherPIDNamespace = errors.New("the two processes are in different PID namespaces, so one could not kill the other if that froze with its clients' sockets")
 	errStoreQueueFull    = errors.New("the new process reads no further session")
 )
 
@@ -47,6 +48,9 @@ type successor struct {
 	steps chan ovgatev1.ReplacementStep
 	// awaitedIDs has the sessions whose clients wait at the successor, which repeats a request that does not fit.
 	awaitedIDs chan uint64
+
+	// sendMutex separates the messages of sendReplicas from the queued ones.
+	sendMutex sync.Mutex
 
 	mutex sync.Mutex
 	// outgoing is closed, and isClosed set, after the last message.
@@ -159,6 +163,13 @@ func (next *successor) runReplacement(ctx context.Context, listeners *sockets, r
 	inc.service.drain()
 	// A session that is still connecting moves once it is open.
 	_ = next.transferSessions(ctx, func() bool { return false })
+	if ctx.Err() != nil {
+		// The other gateways have replicated to this process until now.
+		_ = next.channel.SetWriteDeadline(time.Now().Add(retirementTimeout))
+		if err := next.sendReplicas(true); err != nil {
+			slog.Warn("the new process lacks the latest connections of other gateways", "error", err)
+		}
+	}
 	return nil
 }
 
@@ -169,6 +180,9 @@ func (next *successor) awaitStandby(ctx context.Context, listeners *sockets, pub
 	standbyContext, cancel := context.WithTimeout(ctx, standbyTimeout+stepTimeout)
 	defer cancel()
 	defer context.AfterFunc(standbyContext, func() { channel.Close() })()
+	if channel.PeerPID == 0 {
+		return errOtherPIDNamespace
+	}
 	if err := errors.Join(inc.checkReplaceable(), inc.admitSiblings(ctx)); err != nil {
 		return err
 	}
@@ -278,11 +292,29 @@ func (next *successor) sendListeners(listeners public.Listeners) (err error) {
 			return fmt.Errorf("send the public listeners: %w", err)
 		}
 	}
+	if err := next.sendReplicas(false); err != nil {
+		return err
+	}
 	sessions := &ovgatev1.ReplacementSessions{Ids: next.inc.attachments.ListHeld()}
 	if err := next.channel.Send(&ovgatev1.ReplacementMessage{Body: &ovgatev1.ReplacementMessage_Sessions{Sessions: sessions}}); err != nil {
 		return fmt.Errorf("send the session IDs: %w", err)
 	}
 	return next.channel.Send(newStep(ovgatev1.ReplacementStep_REPLACEMENT_STEP_HANDOVER))
+}
+
+// sendReplicas passes on what this process needs to reset the clients of other gateways. isFinal is that of public.Server.ExportReplicas.
+func (next *successor) sendReplicas(isFinal bool) error {
+	if next.inc.public == nil {
+		return nil
+	}
+	next.sendMutex.Lock()
+	defer next.sendMutex.Unlock()
+	for _, replica := range next.inc.public.ExportReplicas(next.id, isFinal) {
+		if err := next.channel.Send(&ovgatev1.ReplacementMessage{Body: &ovgatev1.ReplacementMessage_Replica{Replica: replica}}); err != nil {
+			return fmt.Errorf("send the connections of gateway %s: %w", replica.Name, err)
+		}
+	}
+	return nil
 }
 
 func (next *successor) awaitStep(ctx context.Context, expected ovgatev1.ReplacementStep) error {
@@ -374,7 +406,9 @@ func (next *successor) queueMessage(message *ovgatev1.ReplacementMessage, descri
 // sendMessages drops a message that it cannot send. The transfer's timeout or receiveSteps notices that.
 func (next *successor) sendMessages() {
 	for queued := range next.outgoing {
+		next.sendMutex.Lock()
 		_ = next.channel.Send(queued.message, queued.descriptors...)
+		next.sendMutex.Unlock()
 		handover.CloseAll(queued.descriptors)
 	}
 }

@@ -74,7 +74,7 @@ func (session *rawSession) closeBothStreams(request *ovgatev1.FailoverRequest) {
 	_, err := session.conn.Write(frame.AppendOffset(nil, frame.TypeFin, 0))
 	requireSuccess(session.t, err)
 	for received := (frame.Frame{}); received.Type != frame.TypeEnd; {
-		received, err = frame.ReadControl(session.conn, frame.TypeEnd, frame.TypeFin, frame.TypeAck, frame.TypeWitnesses, frame.TypeHeartbeat)
+		received, err = frame.ReadControl(session.conn, frame.TypeEnd, frame.TypeEndRequest, frame.TypeFin, frame.TypeAck, frame.TypeWitnesses, frame.TypeHeartbeat)
 		requireSuccess(session.t, err)
 	}
 	request.HasSentFin = true

@@ -51,6 +51,8 @@ type Owner interface {
 	CountNextTargets() int
 	// RenewTargets makes a published service's current backends the next ones, unless it has no other than the present one.
 	RenewTargets()
+	// SelectUnpausedTargets is RenewTargets with the paused backends last. It reports false, and changes nothing, if all others are paused.
+	SelectUnpausedTargets() bool
 	ConnectNextTarget()
 	// DiagnoseConnectTimeout explains why the present target has not answered.
 	DiagnoseConnectTimeout() *ovgatev1.Failure
@@ -69,6 +71,8 @@ type Owner interface {
 	AdmitOutput(size int) int
 	// RequestCredit asks a client that has frames to take size more bytes, whether or not they are read.
 	RequestCredit(size int)
+	// RequestEnd precedes a result that the session keeps until the client's End frame.
+	RequestEnd()
 	// ScheduleTimer requests a call of Session.OnTimer at due or earlier.
 	ScheduleTimer(due time.Duration)
 	// EndReattachment is called once for a session that could reattach. Unless it is nil, failure
