@@ -42,6 +42,7 @@ const (
 
 var (
 	errRecoveryPending = errors.New("the gateway is already recovering the session")
+	errHostSilent      = errors.New("the VM's host does not answer the gateway")
 	errNoVerdict       = errors.New("the session's gateway has not been declared dead")
 )
 
@@ -201,6 +202,8 @@ func (inc *incarnation) recoverSession(conn *clientleg.Conn, client netip.AddrPo
 		return errStarting
 	case status.isDraining():
 		return errDraining
+	case inc.isHostSilent(location):
+		return errHostSilent
 	case !inc.mesh.DoControlsRetainAddresses():
 		return finalError{errors.New("a control node is too old to keep the session's ingress address leased")}
 	}
@@ -251,6 +254,12 @@ func (inc *incarnation) recoverSession(conn *clientleg.Conn, client netip.AddrPo
 	outcome, err := exchange.commitRecovery(inc.streams.ctx, plan, term)
 	owner.DecideRecovered(plan.Key, outcome)
 	return err
+}
+
+// isHostSilent reports whether the VM that was at known runs on a host that does not answer. Another gateway may reach that one.
+func (inc *incarnation) isHostSilent(known model.Location) bool {
+	location := inc.RefreshLocation(known)
+	return location.State == model.StateRunning && !inc.isHostAnswering(location.Host.Name)
 }
 
 // deferringWriter sends Deferred frames between the writes to a connection. It is safe for concurrent use.

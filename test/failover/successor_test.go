@@ -32,3 +32,21 @@ func TestEndedSuccessorReleasesItsClients(t *testing.T) {
 	fleet.RunSim("fault", "heal")
 	fleet.requireFailover(sessions, "gateway-0")
 }
+
+// The gateway would keep the client for the verdict's 3 s and then for 8 s, although another one may reach the host.
+func TestSuccessorWithoutTheHostDefersAtOnce(t *testing.T) {
+	t.Parallel()
+	fleet := startFleet(t, 2)
+	sessions, successor := fleet.openSession("gateway-0"), fleet.GetNode("gateway-1")
+	fleet.RunSim("fault", "partition", "gateway-1", "host-0")
+	time.Sleep(3 * time.Second) // The host counts as silent by then.
+	fleet.RunSim("node", "kill", "gateway-0")
+	harness.WaitUntil(t, 7*time.Second, func() error {
+		if harness.SumMetric(t, successor, "ovgate_gateway_failovers_total", `result="deferred"`) == 0 {
+			return errors.New("gateway-1 has deferred no failover")
+		}
+		return nil
+	})
+	fleet.RunSim("fault", "heal")
+	fleet.requireFailover(sessions, "gateway-0")
+}
