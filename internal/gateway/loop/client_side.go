@@ -15,6 +15,8 @@ type clientSide struct {
 	sessions map[*relay]int32
 	// clients is indexed by descriptor.
 	clients []*relay
+	// socketless holds the sessions of Counts.Socketless.
+	socketless map[*relay]struct{}
 	// eventQueue holds the sessions whose socket events exceed one iteration's share.
 	eventQueue path.TenantQueue[*relay]
 	// deferred holds the sessions with work for the end of this iteration or the next one.
@@ -34,6 +36,23 @@ func (loop *Loop) initializeClientSide() {
 		func() bool { return loop.config.Gateway.MayBeSuspected() },
 	)
 	loop.clientGroup.Unwatch = loop.unwatchDescriptor
+	loop.socketless, loop.clientGroup.OnClose = map[*relay]struct{}{}, loop.addSocketless
+}
+
+// addSocketless follows the close of descriptor, which may belong to no session.
+func (loop *Loop) addSocketless(descriptor int) {
+	if descriptor < len(loop.clients) && loop.clients[descriptor] != nil {
+		loop.socketless[loop.clients[descriptor]], loop.clients[descriptor] = struct{}{}, nil
+		loop.config.Counts.Socketless.Add(1)
+	}
+}
+
+// removeSocketless precedes a session's next socket, and its removal.
+func (loop *Loop) removeSocketless(s *relay) {
+	if _, isListed := loop.socketless[s]; isListed {
+		delete(loop.socketless, s)
+		loop.config.Counts.Socketless.Add(-1)
+	}
 }
 
 // acceptClientEvents handles the events of a client's socket, or queues them if isBacklogged. In the
