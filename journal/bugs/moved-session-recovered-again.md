@@ -6,10 +6,8 @@
 
 **Cause.** A session without a guest leg moves without a claim, so the agent's record still names the first gateway. The agent takes that one's retirement for a crash.
 
-**Fix.** A gateway refuses the failover of a session with both FINs if the record's holder and the client's last gateway have both retired. The client's search then finds the session, or ends it.
+**First attempt.** A gateway refused the failover of a session with both FINs if the record's holder and the client's last gateway had both retired. That missed a crash of the first gateway, and lost the session if its successor crashed before the client had returned.
 
-**What remains.** If the first gateway crashes after the transfer, a second copy is still possible. The successor would have to claim a connection for which it has no guest leg.
+**Fix.** The successor [tells the agent](completed-sessions-fill-replay-budget.md) that it has the session, and later that the session has ended.
 
-**Cost.** If the successor of such a session crashes before the client has returned, the session is lost.
-
-**Test.** `TestClosedSessionThatHasMovedIsNotRecoveredAgain` in `test/mobility`.
+**Test.** `TestClosedSessionThatHasMovedIsRecoveredOnlyAfterItsHoldersCrash` in `test/mobility`.
