@@ -20,7 +20,7 @@ const deferralInterval = time.Second
 // attachSession gives conn to the open session that attach names, or tells the client what has become of it.
 // The session was admitted when it opened, so neither a drain nor a full gateway refuses it.
 func (inc *incarnation) attachSession(conn *clientleg.Conn, client netip.AddrPort, attach *ovgatev1.Attach) {
-	if !inc.waitForExpectedSession(conn, attach.SessionId) {
+	if !inc.waitForExpectedSession(conn, attach) {
 		conn.NetConn().Close()
 		return
 	}

@@ -28,6 +28,9 @@ import (
 	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
+// unlistedSessionTimeout bounds the wait for a session that the predecessor may have opened after it has listed its sessions.
+const unlistedSessionTimeout = time.Second
+
 // predecessor is the process that this one replaces.
 type predecessor struct {
 	channel *handover.Channel
@@ -242,9 +245,9 @@ func (inc *incarnation) requestListeners(ctx context.Context, listeners public.L
 		if err := inc.importReplica(message.GetReplica()); err != nil {
 			return err
 		}
-		if ids := message.GetSessions().GetIds(); len(ids) > 0 {
-			slices.Sort(ids)
-			inc.expectedIDs.Store(&ids)
+		if sessions := message.GetSessions(); sessions != nil {
+			slices.Sort(sessions.Ids)
+			inc.expectedIDs.Store(&sessions.Ids)
 		}
 		if message.GetStep() == ovgatev1.ReplacementStep_REPLACEMENT_STEP_HANDOVER {
 			return nil
@@ -271,10 +274,15 @@ func (inc *incarnation) isSessionExpected(id uint64) bool {
 	return isListed && inc.attachments.Find(id).Presence == loop.PresenceUnknown
 }
 
-// waitForExpectedSession asks the predecessor to move the session first, and returns at once for any other one.
+// waitForExpectedSession asks the predecessor to move the session of attach first, and returns at once if it cannot have that.
 // It reports false if the deadline of conn passes first.
-func (inc *incarnation) waitForExpectedSession(conn *clientleg.Conn, id uint64) bool {
-	if !inc.isSessionExpected(id) {
+func (inc *incarnation) waitForExpectedSession(conn *clientleg.Conn, attach *ovgatev1.Attach) bool {
+	id, unlistedDeadline := attach.SessionId, time.Now().Add(unlistedSessionTimeout)
+	isAwaited := func() bool {
+		return inc.isSessionExpected(id) ||
+			attach.Failover == nil && inc.expectedIDs.Load() != nil && time.Now().Before(unlistedDeadline) && inc.attachments.Find(id).Presence == loop.PresenceUnknown
+	}
+	if !isAwaited() {
 		return true
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -282,7 +290,7 @@ func (inc *incarnation) waitForExpectedSession(conn *clientleg.Conn, id uint64) 
 	go func() {
 		defer cancel()
 		// A transfer may be canceled, so the request is repeated at doubling intervals.
-		for pollCount := 1; inc.isSessionExpected(id); pollCount++ {
+		for pollCount := 1; isAwaited(); pollCount++ {
 			if bits.OnesCount(uint(pollCount)) == 1 {
 				// After a failure, the end of the channel ends the wait.
 				_ = inc.predecessor.channel.Send(&ovgatev1.ReplacementMessage{Body: &ovgatev1.ReplacementMessage_AwaitedSession{AwaitedSession: id}})

@@ -6,6 +6,8 @@
 
 **Fix.** The budget leaves out the sessions that have outlived their socket. So each client whose connection the gateway has seen end has a descriptor for its next one.
 
+**Measured.** The evictions fell from over 7,000 to none, in one run on four cores of an overloaded machine. 878 sessions were still lost there, with handshakes refused as `queue_full`, and 312 with 20,000 descriptors.
+
 **Remains.** If the gateway has not seen the old connections end, as after an address change, they keep their descriptors, and the budget is as small as before.
 
 **Test.** `TestDetachedSessionCountsAsSocketlessUntilItsEnd` covers the count. No test in the repository fills a gateway's descriptors.

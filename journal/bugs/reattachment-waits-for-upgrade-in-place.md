@@ -6,6 +6,8 @@
 
 **Fix.** The new process names each such session on the channel between the two, at doubling intervals. The old one moves it at once, without a Ready frame, a retry delay or a part of the window, which all exist only for the client's handshake. The reattach timeout needs no change, since the move no longer waits behind other sessions.
 
+The old process still opens sessions for 250 ms after it has listed them, so the new one asks for an unlisted session too, for up to 1 s. That gap was read, not run.
+
 The new process does not have the session's key yet, so the request is not authenticated. Whoever knows a session's ID can thus advance a transfer that is due anyway.
 
 **Cost.** One new message. An old process of 0.2.0 ignores it.

@@ -262,7 +262,7 @@ type ReplacementMessage_Replica struct {
 }
 
 type ReplacementMessage_AwaitedSession struct {
-	// From the successor, between its serving and finished steps: the client of this listed session waits there for its transfer.
+	// From the successor, between its serving and finished steps: the client of this session waits there for its transfer.
 	AwaitedSession uint64 `protobuf:"fixed64,9,opt,name=awaited_session,json=awaitedSession,proto3,oneof"`
 }
 
