@@ -42,8 +42,8 @@ const (
 
 var (
 	errRecoveryPending = errors.New("the gateway is already recovering the session")
+	errHostSilent      = errors.New("the VM's host does not answer the gateway")
 	errNoVerdict       = errors.New("the session's gateway has not been declared dead")
-	errRetired         = finalError{errors.New("the session's gateway has transferred or ended it before its exit")}
 )
 
 // finalError is a refusal that every gateway would repeat.
@@ -111,6 +111,11 @@ func (inc *incarnation) GetKeyPair() *tls.Certificate { return inc.credentials.G
 // SignFailoverTicket implements loop.FailoverFleet.
 func (inc *incarnation) SignFailoverTicket(ticket *ovgatev1.FailoverTicket) (*ovgatev1.Signed, error) {
 	return inc.credentials.Sign(ticket)
+}
+
+// RefreshLocation implements loop.FailoverFleet.
+func (inc *incarnation) RefreshLocation(known model.Location) model.Location {
+	return inc.locations.applyLocation(known)
 }
 
 // AdmitFailover implements loop.FailoverFleet. Like a fallback ticket, it needs a feed that has the recent revocations.
@@ -197,6 +202,8 @@ func (inc *incarnation) recoverSession(conn *clientleg.Conn, client netip.AddrPo
 		return errStarting
 	case status.isDraining():
 		return errDraining
+	case inc.isHostSilent(location):
+		return errHostSilent
 	case !inc.mesh.DoControlsRetainAddresses():
 		return finalError{errors.New("a control node is too old to keep the session's ingress address leased")}
 	}
@@ -225,10 +232,6 @@ func (inc *incarnation) recoverSession(conn *clientleg.Conn, client netip.AddrPo
 	if err := exchange.readRecord(ctx, plan); err != nil {
 		return err
 	}
-	// A session whose guest has closed moves or ends without a claim, so its record stays. The client's search finds it.
-	if plan.HasBothFins() && inc.mesh.HasRetired(plan.Record.Holder) && inc.mesh.HasRetired(model.IncarnationID(attach.Failover.LostHolder)) {
-		return errRetired
-	}
 	start, end, err := plan.PlanResend()
 	if err != nil {
 		return finalError{err}
@@ -251,6 +254,12 @@ func (inc *incarnation) recoverSession(conn *clientleg.Conn, client netip.AddrPo
 	outcome, err := exchange.commitRecovery(inc.streams.ctx, plan, term)
 	owner.DecideRecovered(plan.Key, outcome)
 	return err
+}
+
+// isHostSilent reports whether the VM that was at known runs on a host that does not answer. Another gateway may reach that one.
+func (inc *incarnation) isHostSilent(known model.Location) bool {
+	location := inc.RefreshLocation(known)
+	return location.State == model.StateRunning && !inc.isHostAnswering(location.Host.Name)
 }
 
 // deferringWriter sends Deferred frames between the writes to a connection. It is safe for concurrent use.

@@ -102,6 +102,7 @@ type ReplacementMessage struct {
 	//	*ReplacementMessage_Replica
 	//	*ReplacementMessage_Handshakes
 	//	*ReplacementMessage_ClosedListeners
+	//	*ReplacementMessage_AwaitedSession
 	Body          isReplacementMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -234,6 +235,15 @@ func (x *ReplacementMessage) GetClosedListeners() *ReplacementListeners {
 	return nil
 }
 
+func (x *ReplacementMessage) GetAwaitedSession() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*ReplacementMessage_AwaitedSession); ok {
+			return x.AwaitedSession
+		}
+	}
+	return 0
+}
+
 type isReplacementMessage_Body interface {
 	isReplacementMessage_Body()
 }
@@ -281,6 +291,11 @@ type ReplacementMessage_ClosedListeners struct {
 	ClosedListeners *ReplacementListeners `protobuf:"bytes,10,opt,name=closed_listeners,json=closedListeners,proto3,oneof"`
 }
 
+type ReplacementMessage_AwaitedSession struct {
+	// From the successor, between its serving and finished steps: the client of this session waits there for its transfer.
+	AwaitedSession uint64 `protobuf:"fixed64,11,opt,name=awaited_session,json=awaitedSession,proto3,oneof"`
+}
+
 func (*ReplacementMessage_Refusal) isReplacementMessage_Body() {}
 
 func (*ReplacementMessage_Offer) isReplacementMessage_Body() {}
@@ -300,6 +315,8 @@ func (*ReplacementMessage_Replica) isReplacementMessage_Body() {}
 func (*ReplacementMessage_Handshakes) isReplacementMessage_Body() {}
 
 func (*ReplacementMessage_ClosedListeners) isReplacementMessage_Body() {}
+
+func (*ReplacementMessage_AwaitedSession) isReplacementMessage_Body() {}
 
 // ReplacementOffer has these descriptors: the Unix listener, the client port for TCP and for UDP, the
 // metrics listener, and the two ends of a pipe that every process of the service holds until it exits.
@@ -658,7 +675,7 @@ var File_ovgate_v1_replacement_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_replacement_proto_rawDesc = "" +
 	"\n" +
-	"\x1bovgate/v1/replacement.proto\x12\tovgate.v1\x1a\x18ovgate/v1/transfer.proto\"\xb8\x04\n" +
+	"\x1bovgate/v1/replacement.proto\x12\tovgate.v1\x1a\x18ovgate/v1/transfer.proto\"\xe3\x04\n" +
 	"\x12ReplacementMessage\x12\x1a\n" +
 	"\arefusal\x18\x01 \x01(\tH\x00R\arefusal\x123\n" +
 	"\x05offer\x18\x02 \x01(\v2\x1b.ovgate.v1.ReplacementOfferH\x00R\x05offer\x129\n" +
@@ -672,7 +689,8 @@ const file_ovgate_v1_replacement_proto_rawDesc = "" +
 	"handshakes\x18\t \x01(\fH\x00R\n" +
 	"handshakes\x12L\n" +
 	"\x10closed_listeners\x18\n" +
-	" \x01(\v2\x1f.ovgate.v1.ReplacementListenersH\x00R\x0fclosedListenersB\x06\n" +
+	" \x01(\v2\x1f.ovgate.v1.ReplacementListenersH\x00R\x0fclosedListeners\x12)\n" +
+	"\x0fawaited_session\x18\v \x01(\x06H\x00R\x0eawaitedSessionB\x06\n" +
 	"\x04body\"\xa2\x02\n" +
 	"\x10ReplacementOffer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
@@ -764,6 +782,7 @@ func file_ovgate_v1_replacement_proto_init() {
 		(*ReplacementMessage_Replica)(nil),
 		(*ReplacementMessage_Handshakes)(nil),
 		(*ReplacementMessage_ClosedListeners)(nil),
+		(*ReplacementMessage_AwaitedSession)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
