@@ -271,3 +271,17 @@ func TestRestartedWitnessesDoNotDelayTheVerdict(t *testing.T) {
 		})
 	}
 }
+
+// The answers of a node that was starting or frozen arrive together, in any order.
+func TestBacklogOfOneNodeDoesNotCountAsAQueue(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const ms = time.Millisecond
+		pacer := Options{}.withDefaults().pacer
+		for _, latency := range []time.Duration{2500 * ms, 50 * ms, 1500 * ms} {
+			pacer.recordLatency(latency)
+		}
+		if timeout := pacer.getTimeout(); timeout != 100*ms {
+			t.Errorf("the timeout is %s, expected 100 ms", timeout)
+		}
+	})
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"maps"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,32 +42,55 @@ type pacer struct {
 	mutex sync.Mutex
 	// decayedAt is the time at which the latency of every answer has decayed to zero.
 	decayedAt time.Duration
-	// lastLatency counts until lastLatencyEndsAt.
-	lastLatency, lastLatencyEndsAt time.Duration
-	datagramAnsweredAt             time.Duration
-	budgets                        map[uint64]*queryBudget // by incarnation
-	brokerBackoff                  brokerBackoff
+	// lastLatency is that of the newest request with an answer.
+	lastLatency, lastStartedAt, lastAnsweredAt time.Duration
+	datagramAnsweredAt                         time.Duration
+	budgets                                    map[uint64]*queryBudget // by incarnation
+	brokerBackoff                              brokerBackoff
 }
 
-// recordLatency takes the time that an answer or a TCP handshake has needed, or 0 if that is unknown.
+// recordLatency takes the time that an answer or a TCP handshake has needed.
 func (pacer *pacer) recordLatency(latency time.Duration) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	now, latency := readClock(), min(latency, maxLatency)
-	pacer.decayedAt = max(pacer.decayedAt, now+latencyDecayFactor*latency)
-	pacer.lastLatency, pacer.lastLatencyEndsAt = latency, now+latencyLifetime
+	now := readClock()
+	pacer.decayedAt = max(pacer.decayedAt, now+latencyDecayFactor*min(latency, maxLatency))
+	// A queue delays later requests too. A node that was frozen or starting delays only its own, and answers the newest promptly.
+	if startedAt := now - latency; startedAt >= pacer.lastStartedAt {
+		pacer.lastLatency, pacer.lastStartedAt, pacer.lastAnsweredAt = min(latency, maxLatency), startedAt, now
+	}
 }
 
-// getTimeout returns the time within which an answer is expected: twice the highest decayed latency, and a quarter more than the last one.
+// recordHandshake takes the duration of socket's dial. If its SYN may have been repeated, only the kernel
+// knows which one was answered. A kernel's round trip below queryInterval may be that to a proxy.
+func (pacer *pacer) recordHandshake(socket net.Conn, duration time.Duration) {
+	if duration < singleSYNTimeout {
+		pacer.recordLatency(duration)
+	} else if roundTrip := getRoundTrip(socket); roundTrip >= queryInterval {
+		pacer.recordLatency(roundTrip)
+	}
+}
+
+// getTimeout returns the time within which an answer from any node is expected. It follows the newest request
+// that has been answered: twice its decayed latency, and for latencyLifetime at least a quarter more than that latency.
 func (pacer *pacer) getTimeout() time.Duration {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	now := readClock()
-	timeout := 2 * max(pacer.decayedAt-now, 0) / latencyDecayFactor
-	if now < pacer.lastLatencyEndsAt {
+	age := readClock() - pacer.lastAnsweredAt
+	timeout := 2 * max(pacer.lastLatency-age/latencyDecayFactor, 0)
+	if age < latencyLifetime {
 		return max(timeout, pacer.lastLatency*5/4)
 	}
 	return timeout
+}
+
+// getPeakTimeout is at least twice the highest decayed latency. It applies to a silent gateway, whose own link may be
+// the only one with a queue, and delays no reset.
+func (pacer *pacer) getPeakTimeout() time.Duration {
+	timeout := pacer.getTimeout()
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	return max(timeout, 2*(pacer.decayedAt-readClock())/latencyDecayFactor)
 }
 
 // recordAnswer takes the answer to a query that started at startedAt. A slow one over TCP may be the result of
@@ -91,7 +115,7 @@ func (pacer *pacer) resetNetwork() {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
 	pacer.passesDatagrams.Store(false)
-	pacer.decayedAt, pacer.lastLatencyEndsAt, pacer.datagramAnsweredAt, pacer.brokerBackoff = 0, 0, 0, brokerBackoff{}
+	pacer.decayedAt, pacer.lastLatency, pacer.datagramAnsweredAt, pacer.brokerBackoff = 0, 0, 0, brokerBackoff{}
 	for _, budget := range pacer.budgets {
 		budget.polledAt, budget.buckets = 0, [bucketCount]time.Duration{}
 	}
@@ -133,7 +157,7 @@ func (pacer *pacer) getBudget(incarnation uint64) *queryBudget {
 
 // allowPoll separates the queries to the gateway itself by minInterval, and by the timeout if that exceeds queryInterval.
 func (budget *queryBudget) allowPoll(minInterval time.Duration) bool {
-	interval, now := max(minInterval, budget.getTimeout()), readClock()
+	interval, now := max(minInterval, budget.getPeakTimeout()), readClock()
 	budget.mutex.Lock()
 	defer budget.mutex.Unlock()
 	if interval > queryInterval && budget.polledAt != 0 && now-budget.polledAt < interval {

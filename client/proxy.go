@@ -50,11 +50,7 @@ func (options Options) dialServer(ctx context.Context, address string, waitForHa
 	start := readClock()
 	socket, err := options.dialTCP(dialCtx, address)
 	if err == nil {
-		latency := readClock() - start
-		if latency >= singleSYNTimeout {
-			latency = getRoundTrip(socket) // Only the kernel knows which SYN was answered.
-		}
-		options.pacer.recordLatency(latency)
+		options.pacer.recordHandshake(socket, readClock()-start)
 	}
 	if err != nil || waitForHandshakeTurn == nil {
 		return socket, err

@@ -9,3 +9,9 @@
 **Fix.** Only a witness that states a recent heartbeat causes that wait.
 
 **Test.** `TestRestartedWitnessesDoNotDelayTheVerdict` in `client`.
+
+## A second cause
+
+With that fix, the same fault gave 5.09 s in the next run, and a third run with a trace did not meet it. By reading: the restarted gateway binds its port at once, but answers only when the control plane is back, 2.7 s later. The answers to the waiting polls then counted as a queue of 2.7 s, and the search's next round waited for twice that.
+
+A queue also delays later requests, whereas such a node answers the newest promptly. So the witnesses' rounds, the searches and the hedges now follow the latency of the newest request that has an answer. `TestBacklogOfOneNodeDoesNotCountAsAQueue` checks that.
