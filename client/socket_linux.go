@@ -43,9 +43,10 @@ func countTimeouts(socket net.Conn) int {
 	return int(info.Retransmits) + int(info.Probes)
 }
 
-// getBackedOffTimeout returns the retransmission timeout of socket after minTimeoutCount consecutive retransmissions, and otherwise 0.
-func getBackedOffTimeout(socket net.Conn) time.Duration {
-	if info := readTCPInfo(socket); info.Retransmits >= minTimeoutCount {
+// getRetransmissionTimeout returns that of socket, or 0 if all its bytes are acknowledged. An ACK of
+// bytes from before an outage ends the count of timeouts, but its round trip keeps the timeout long.
+func getRetransmissionTimeout(socket net.Conn) time.Duration {
+	if info := readTCPInfo(socket); info.Unacked > 0 {
 		return time.Duration(info.Rto) * time.Microsecond
 	}
 	return 0

@@ -34,7 +34,7 @@ func TestInputDoesNotRecoverAConnectionWhoseUploadIsBackedOff(t *testing.T) {
 	check(t, err)
 	waitUntilWatched(t, conn.client, 1)
 	c := conn.getConnection()
-	for deadline := time.Now().Add(testTimeout); getBackedOffTimeout(c.transport.Conn) < time.Second; time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); getRetransmissionTimeout(c.transport.Conn) < 4*time.Second; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("the kernel has not backed off within %s", testTimeout)
 		}

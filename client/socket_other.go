@@ -13,6 +13,6 @@ func configureRetransmission(net.Conn, time.Duration) {}
 // countTimeouts and the following functions return 0, since only Linux exposes these values.
 func countTimeouts(net.Conn) int { return 0 }
 
-func getBackedOffTimeout(net.Conn) time.Duration { return 0 }
+func getRetransmissionTimeout(net.Conn) time.Duration { return 0 }
 
 func getRoundTrip(net.Conn) time.Duration { return 0 }
