@@ -8,7 +8,7 @@
 
 **Fix.** They take the tokens of TCP queries. An answer, a prompt failure other than a refusal, or an unreachable proxy returns the token. The first poll after a reset needs none, since the gateway then waits only 10 s. A search does not ask the silent holder for the list.
 
-**Cost.** After an outage beyond the proxy, a session continues up to 4 s later, and each lost witness beyond four delays a reset by 8 s.
+**Cost.** After an outage beyond the proxy, a session continues up to 8 s late, and each lost witness beyond four delays a reset by 8 s.
 
 **Open.** While the proxy's whole uplink is down, a client with three brokers still sends five requests in 8 s. A refused password is still repeated at that rate, and no warning names the status.
 

@@ -6,7 +6,7 @@
 
 **Cause.** After the verdict, the search had a fixed 500 ms, and it needs two round trips.
 
-**Fix.** The answers to verdict and session queries state the highest count of transfers that the node has received from the holder. If that exceeds the count that the session knows, only the denial of every gateway ends it. Otherwise the search has at least four times the measured latency, which also covers the witnesses of 0.2.0.
+**Fix.** The answers to verdict and session queries state the highest count of transfers that the node has received from the holder. If that exceeds the count that the session knows, only the denial of every gateway ends it. Otherwise the search has about four times the measured latency, which also covers the witnesses of 0.2.0.
 
 | Option | Judgment |
 | --- | --- |

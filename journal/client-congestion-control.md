@@ -1,0 +1,75 @@
+# Congestion control of the client's recovery
+
+## Problem
+
+The independent test of the system's limits put hundreds of separate clients behind links with a rate and a FIFO. After an outage, a reset or a crash, they kept those links saturated, and lost sessions. Every loop took a late answer for a lost one, and its reaction cost more than the request. The earlier tests dropped packets, but delayed none.
+
+## Decision
+
+Each `Client` has one pacer (`client/pacer.go`), which outlasts watches and dials.
+
+- **Latency.** A datagram's answer counts for 4 s, also after its watch. TCP handshakes and exchanges are samples too, but never one whose SYN may have been repeated. A sample decays to zero within four times its value, and the newest counts for at least 5 s. An outage yields no sample.
+- **Two timeouts.** Polls, handshakes and the replacement of a silent connection follow the highest recent sample. The witnesses' rounds and the searches follow the newest request that has an answer, so that [one late node](bugs/restarted-witnesses-delay-a-reset.md) delays no reset. The query at the verdict's expected time never waits.
+- **Budgets** for each incarnation: eight witnesses and then one a second, and the [earlier budget](queries-on-a-shared-link.md) for TCP. That now also applies behind a proxy. Only one dial of each kind repeats its SYN.
+- **No query beside a reattachment.** The gateway's first answer cancels the pending TCP queries, and postpones the witnesses by 2.5 s. A connection that is only silent gets 375 ms before the first witness, and 500 ms before the first poll.
+
+A prototype with RFC 6298's estimator kept a stale timeout for up to 32 s, and let `Dial` exceed its timeout.
+
+## Results
+
+Six cores, shared with other work; clients 40 ms away. The runs are those of the last four versions, which differ little.
+
+| Case | The link needs | 0.2.0 | Prototype | Now |
+| --- | --- | --- | --- | --- |
+| 760 users, outage of 5 s, gateways' links half used | 3 s | never | 12 s | 9, 9, 9 s |
+| The same with a queue of 3 s | 3 s | | | 8 s |
+| 300 users, outage of 5 s, one uplink | 1 s | 54 s | 8.5 s | 2.5, 2.4, 2.6 s |
+| 1,000 users, the same with a queue of 200 ms | 3.2 s | | | 6.7 s |
+| 1,000 users, reset by a NAT | 3.2 s | 264 lost | 3.0 to 3.5 s | 3.1, 2.0 s |
+| 1,000 failovers, one uplink; from the crash | 3.3 + 4 s | 792 lost | 12.6 s | 17.2, 11.4, 11.7 s |
+| 1,500 dials on the brokers' links | 10 s | never | 31 s | 20, 30, 29, 28, 29 s |
+
+What single changes gained, in one run each:
+
+| Change | Case | Before | After |
+| --- | --- | --- | --- |
+| Cancel TCP queries at the gateway's answer, and repeat only one dial's SYN | 760 users | 14 s | 8 s |
+| Take no sample from a repeated SYN, with [the upload's timer](bugs/upload-waits-for-its-retransmission-timer.md) | 300 users | 5.5 s | 2.6 s |
+| 375 ms before the first witness, and no sweep without Suspected frames | Failovers | 15.1 s | 10.2 s |
+
+**The remaining distance.** With 760 users, the first second carries 1,200 polls, 1,800 SYNs and the old connections' retransmissions, since nobody has a sample yet. The gateways' queues are then full for 3 s, and the packets that they drop cost TCP's backoff. The failovers all ask for the verdict at the same time, which takes the link for 1 s and draws retries. About a third of the first handshakes then time out.
+
+## Dials
+
+| Variant | 1,500 dials |
+| --- | --- |
+| Full jitter from 2 s, doubling | 1,399 in 60 s |
+| From 12 s after a late answer | 1,498 in 60 s: second failures wait for 24 s |
+| A connection gets one SYN of 1 s, as admission control | 36 s |
+| The same with 500 ms | 43 s |
+| Steps of 4 s, and hedges after 300 ms, 1 s or never (first limits 12, 10 and 8 s) | 30, 33 and 28 s |
+| Steps of 8 s, no hedge, and an attempt that `Dial`'s timeout cuts short is no failure | 23, 20 s |
+| Chosen: that with a hedge after 3 to 3.5 s | 30, 29, 28, 29 s |
+
+Admission by the SYN was the wrong guess. The RST for an abandoned connection waits in the queue, so the broker repeats its SYN-ACK, and each draws another RST. Three abandoned connections cost more than a whole dial. Without any hedge, one silent broker after a gateway's crash could fail a `Dial`, so the slower variant stays.
+
+Without a sign of a stampede the step is 2 s, so that a `Dial` outlasts a short outage.
+
+With pooled connections, 1,176 of 1,500 had reconnected after 60 s. Each idle connection sends an HTTP/2 ping every 5 s, which by arithmetic takes half of these links. Without pings it was 1,496. They stay, because a management call has no other timeout.
+
+## A zone's loss is not fixed
+
+Six gateways have links at half of their rate. Two are lost, and a third 20 s later. The links now drain after the first loss, within about 20 s. After the second, ordinary traffic needs 893 of 1,000 packets a second on the busiest link (measured without limits). In four runs, symptoms lasted for 49 to over 60 s, against a limit of 45 s, and the last reset came after 7.5 to 17.6 s. Three runs lost no session. One lost 8 that were in transfer from the third gateway.
+
+- The reconnects alone fill 0.7 s of a gateway's outbound queue. The heartbeats of its other sessions are then late, and their first queries precede any sample.
+- A gateway whose probes are late reports 100% loss, becomes degraded, and transfers all its sessions at once, mostly to one successor. That saturates the successor. The loss of one gateway in four failed in the same way in two of three runs.
+- The third gateway had begun such transfers, so its clients needed every saturated gateway's denial.
+
+Pacing those transfers is the next thing to try. The kernel's round trip of the session's socket could give a sample before the first query; that was not measured. A DSCP for liveness messages cannot help in a FIFO.
+
+## Cost
+
+- After a late answer, a session can continue up to twice that latency after its network's return. That ends within 5 s, or four times the latency.
+- A lost NAT mapping is noticed 250 ms later.
+- An unanswered datagram holds a descriptor for 4 s instead of 1 s.
+- While no broker answers, a `Dial` waits for up to 30 s, and fails at its own timeout.
