@@ -16,7 +16,7 @@ The earlier repairs tried to choose the path. That cannot work, because the comm
 | --- | --- |
 | Check in `connect` whether a `ControlPath` precedes the block | It misses the command line and included files. |
 | `Match exec` in the blocks | It cannot outrank the command line, and other readers of the file reject it ([static-ssh-blocks.md](static-ssh-blocks.md)). |
-| Remove the sockets at each `login` | That was the design of `--share-connections`. It misses `OVGATE_TOKEN`, `OVGATE_CONFIG` and edits of the file. The flag and that code are gone. |
+| Remove the sockets at each `login` | That was the design of `--share-connections`. It misses `OVGATE_TOKEN`, `OVGATE_CONFIG` and edits of the file. The flag has no effect now. |
 | Refuse every master without a scope | Safe, but Ansible would fail with its defaults. Chosen only for `ControlMaster yes` and `ask`, whose later commands, such as `-O exit`, need the socket. |
 | Unlink the socket after ssh has created it | Another command can connect in between. |
 | Put a file at the path first | ssh links its socket into place, and continues without sharing at `EEXIST`. But the next ssh unlinks the file as a stale socket. |
@@ -37,7 +37,7 @@ Twelve parallel loops, half with each of two tenants' tokens, ran 72 commands wi
 
 ## Limits
 
-- A master that an earlier version has started keeps its socket until it ends.
+- A master that an earlier version has started keeps its socket until it ends. `login` and `logout` still [remove those of `--share-connections`](bugs/ssh-login-keeps-master-of-last-release.md).
 - A `ProxyCommand` without `--ssh-host` is not checked. `connect` may also run in a `Match exec` or `LocalCommand`, where `ssh -G` would recurse or the check would be wrong.
 - The proxy recognizes the client by the name `ssh` of its executable.
 - With `ssh -J VM.ovgate other`, the connection to `other` is the user's own, and ssh shares it as configured.

@@ -14,6 +14,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/cli/sshconfig"
 	"github.com/ovgate/ovgate/internal/cli/sso"
 	"github.com/ovgate/ovgate/internal/util/atomicfile"
 	"github.com/ovgate/ovgate/internal/util/sizelimit"
@@ -133,6 +134,9 @@ func (app *application) runLogin(ctx context.Context, options loginOptions) erro
 		return err
 	}
 	if err := sso.GetFile(path).Replace(ctx, login); err != nil {
+		return err
+	}
+	if err := sshconfig.RemoveLegacySockets(getSSHHome(), path); err != nil {
 		return err
 	}
 	return app.printResult(identity.Token, "logged in with %s; wrote %s", describeToken(identity.Token), path)

@@ -9,6 +9,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/cli/sshconfig"
 	"github.com/ovgate/ovgate/internal/cli/sso"
 )
 
@@ -45,7 +46,7 @@ func (app *application) runLogout(ctx context.Context, keepsSessions bool) error
 		return err
 	}
 	config.Token = ""
-	if err := cmp.Or(config.Save(path), file.Replace(ctx, nil)); err != nil {
+	if err := cmp.Or(config.Save(path), file.Replace(ctx, nil), sshconfig.RemoveLegacySockets(getSSHHome(), path)); err != nil {
 		return err
 	}
 	return app.printResult(&ovgatev1.LogoutResponse{}, "logged out; %s", result)

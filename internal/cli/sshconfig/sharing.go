@@ -87,6 +87,26 @@ func findOverriddenControlPath(home, configPath, name string) string {
 	return ""
 }
 
+// RemoveLegacySockets follows a change of the token in the file at configPath. The blocks that release 0.2.0 has written
+// for that file with --share-connections keep their ControlPath, and a master connection of that release has the previous token.
+// Open sessions continue.
+func RemoveLegacySockets(home, configPath string) error {
+	absolutePath, err := filepath.Abs(configPath)
+	if err != nil {
+		return err
+	}
+	directory := filepath.Join(home, ".ssh")
+	entries, _ := os.ReadDir(directory) // ssh cannot use a socket in a directory that its user cannot access.
+	for _, entry := range entries {
+		if entry.Type() == fs.ModeSocket && strings.HasPrefix(entry.Name(), formatDigest(3, absolutePath)) {
+			if err := os.Remove(filepath.Join(directory, entry.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // Reservation keeps ssh from starting a master connection at a ControlPath. It is the path of a file in a directory
 // that has the socket's name. ssh removes any other file there as a stale socket, but continues without sharing if it
 // finds a directory. Each session has its own file, so the directory lasts until the last one ends.
