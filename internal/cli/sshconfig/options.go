@@ -14,8 +14,9 @@ func TakesNextArgument(word string) bool {
 	return strings.IndexAny(word, optionsWithValue) == len(word)-1
 }
 
-// parseOptions returns the number of words in the complete options that start arguments, and the value of the last -F.
-func parseOptions(arguments []string) (wordCount int, configPath string) {
+// parseOptions returns the number of words in the complete options that start arguments, and the last value of each option's letter.
+func parseOptions(arguments []string) (wordCount int, values map[byte]string) {
+	values = map[byte]string{}
 	for wordCount < len(arguments) {
 		word := arguments[wordCount]
 		if !strings.HasPrefix(word, "-") || word == "-" || word == "--" {
@@ -30,12 +31,12 @@ func parseOptions(arguments []string) (wordCount int, configPath string) {
 			wordCount++
 			value = arguments[wordCount]
 		}
-		if index >= 0 && word[index] == 'F' {
-			configPath = value
+		if index >= 0 {
+			values[word[index]] = value
 		}
 		wordCount++
 	}
-	return wordCount, configPath
+	return wordCount, values
 }
 
 // CountAttempts returns the option ConnectionAttempts if the arguments that follow vm name it, or else 0.

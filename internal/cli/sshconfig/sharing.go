@@ -46,13 +46,13 @@ func (scope Scope) HasSocket(path string) bool {
 // ReplaceControlPath returns the arguments of ssh, with the scope's control socket if the user's settings name a socket.
 // leading ends with the destination, and trailing has the user's options and then the remote command.
 func (scope Scope) ReplaceControlPath(home string, leading, trailing []string) []string {
-	optionCount, configPath := parseOptions(trailing)
+	optionCount, values := parseOptions(trailing)
 	addOptions := func(options ...string) []string {
 		return slices.Concat(leading, trailing[:optionCount], options, trailing[optionCount:])
 	}
 	var userOptions []string
 	// As the last -o, this path yields to one on the command line, and precedes that of the managed blocks.
-	if path := findOverriddenControlPath(home, configPath, scope.VM+HostSuffix); path != "" {
+	if path := findOverriddenControlPath(home, values['F'], scope.VM+HostSuffix); path != "" {
 		userOptions = []string{"-o", `ControlPath="` + strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(path) + `"`}
 	}
 	settings := querySettings(addOptions(userOptions...)...)
@@ -60,7 +60,12 @@ func (scope Scope) ReplaceControlPath(home string, leading, trailing []string) [
 	if path == "" || path == "none" {
 		return addOptions()
 	}
-	path = filepath.Join(filepath.Dir(path), scope.formatSocketPrefix()+formatDigest(4, path, settings["user"], settings["port"]))
+	nameParts := []string{path}
+	// -S selects one master, which a later command such as "-O exit" names without its user and port.
+	if values['S'] == "" {
+		nameParts = append(nameParts, settings["user"], settings["port"])
+	}
+	path = filepath.Join(filepath.Dir(path), scope.formatSocketPrefix()+formatDigest(4, nameParts...))
 	if len(path) > maxControlPathSize {
 		path = "none"
 	}

@@ -56,6 +56,16 @@ func TestScopesHaveDifferentSockets(t *testing.T) {
 	}
 }
 
+func TestSocketFlagSelectsAMasterWithoutItsUserAndPort(t *testing.T) {
+	t.Parallel()
+	for option, expectsOneSocket := range map[string]bool{"-S/a/s": true, "-S/a/%r": false, "-oControlPath=/a/s": false} {
+		master := queryControlPath(t, testScope, "-F", os.DevNull, option, "-M", "-l", "alice", "-p", "2222")
+		if path := queryControlPath(t, testScope, "-F", os.DevNull, option, "-O", "exit"); (path == master) != expectsOneSocket {
+			t.Errorf("with %s, the master has the socket %s and -O has %s, expected one socket: %t", option, master, path, expectsOneSocket)
+		}
+	}
+}
+
 func TestControlPathOfTheUserOutranksTheBlocks(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ content, option, expectedDirectory string }{
