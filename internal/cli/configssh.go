@@ -19,7 +19,7 @@ import (
 
 func (app *application) newConfigSSHCommand() *cobra.Command {
 	var path string
-	var isDryRun, isRemoval, requestsSharing bool
+	var isDryRun, isRemoval bool
 	var check legacyCheck
 	command := &cobra.Command{
 		Use:   "config-ssh",
@@ -38,17 +38,12 @@ command selects. 'ovgate ssh' can, and shares them.`,
 			if check.scope != "" || check.encodedPath != "" {
 				return check.run()
 			}
-			if requestsSharing {
-				fmt.Fprintln(app.Err, "ovgate: warning: --share-connections has no effect; only 'ovgate ssh' shares connections")
-			}
 			return app.runConfigSSH(path, isDryRun, isRemoval)
 		},
 	}
 	command.Flags().StringVar(&path, "ssh-config", "", "OpenSSH configuration `FILE` (default ~/.ssh/config)")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "print the new content of the file and change nothing")
 	command.Flags().BoolVar(&isRemoval, "remove", false, "remove the blocks")
-	command.Flags().BoolVar(&requestsSharing, "share-connections", false, "") // Scripts for release 0.2.0 pass it.
-	command.Flags().Lookup("share-connections").Hidden = true
 	command.Flags().StringVar(&check.scope, "check-scope", "", "")
 	command.Flags().StringVar(&check.host, "check-alias", "", "")
 	command.Flags().StringVar(&check.encodedPath, "alias-file", "", "")

@@ -6,6 +6,4 @@
 
 **Cause.** The flag was deleted with its feature.
 
-**Fix.** It is accepted with a warning, and changes nothing.
-
-**Test.** `commands.TestConfigSSHIgnoresTheSharingFlagOfRelease020`.
+**Decision.** A hidden flag that only printed a warning was written, and removed again. It is code only for older programs, and it would tell a script that asks for shared connections that it has succeeded. The command fails with a status that is not 0, and the changelog has the upgrade step.

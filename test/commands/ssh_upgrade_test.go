@@ -47,12 +47,3 @@ func TestLoginAndLogoutRemoveTheSocketsOfRelease020(t *testing.T) {
 		t.Errorf("Lstat of another configuration's socket returned %v, expected no error", err)
 	}
 }
-
-func TestConfigSSHIgnoresTheSharingFlagOfRelease020(t *testing.T) {
-	cluster := startCluster(t)
-	arguments := []string{"config-ssh", "--dry-run", "--tenant", "staging", "--ssh-config", filepath.Join(t.TempDir(), "config")}
-	expected := cluster.RunOvgate(arguments...)
-	if content := cluster.RunOvgate(append(arguments, "--share-connections")...); content != expected {
-		t.Errorf("the blocks with --share-connections are %q, expected %q", content, expected)
-	}
-}
