@@ -1,7 +1,8 @@
 // Package knownbugs shows the open bugs of docs/known-issues.md. Each case is expected to fail.
 //
 // A script exits with 1 and a last line "BUG: symptom" if its bug shows, with 0 if not, and with 2 if
-// its setup fails. CONTROL=1 leaves the trigger out. The fix of a bug replaces its script with a Go test.
+// its setup fails. CONTROL=1 leaves the trigger out. A race is repeated until it shows, within a bound.
+// The fix of a bug replaces its script with a Go test.
 package knownbugs
 
 import (
@@ -29,6 +30,8 @@ const (
 	coresPerCase   = 2
 	scriptTimeout  = 10 * time.Minute
 	cleanupTimeout = 30 * time.Second
+	// maxRaceAttempts bounds the runs of a script whose trigger can miss.
+	maxRaceAttempts = 6
 )
 
 type knownBug struct {
@@ -50,7 +53,7 @@ func TestKnownBugsStillShow(t *testing.T) {
 		cases.Go(func() {
 			defer func() { freeCores <- cores }()
 			t.Run(strings.ReplaceAll(strings.Join(bug.command, ","), "/", ":"), func(t *testing.T) {
-				status, output := runScript(t, bug.command, cores)
+				status, output := bug.repeatRace(t, func() (int, string) { return runScript(t, bug.command, cores) })
 				if err := bug.checkResult(status, output); err != nil {
 					t.Fatalf("%v:\n%s", err, output)
 				}
@@ -63,30 +66,60 @@ func TestKnownBugsStillShow(t *testing.T) {
 
 func TestOnlyTheSymptomIsExpected(t *testing.T) {
 	for _, test := range []struct {
-		status             int
-		output             string
-		isRace, isAccepted bool
+		status     int
+		output     string
+		isAccepted bool
 	}{
-		{1, "step\nBUG: it hangs\n", false, true},
-		{1, "BUG: it crashes", true, false},
-		{1, "Traceback: it hangs", true, false},
-		{2, "BUG: it hangs", true, false},
-		{0, "OK", false, false},
-		{0, "OK", true, true},
+		{1, "step\nBUG: it hangs\n", true},
+		{1, "BUG: it crashes", false},
+		{1, "Traceback: it hangs", false},
+		{2, "BUG: it hangs", false},
+		{0, "OK", false},
 	} {
-		bug := knownBug{isRace: test.isRace, symptom: regexp.MustCompile("hangs")}
+		bug := knownBug{symptom: regexp.MustCompile("hangs")}
 		if err := bug.checkResult(test.status, test.output); (err == nil) != test.isAccepted {
 			t.Errorf("checkResult returned %v for %+v", err, test)
 		}
 	}
 }
 
+func TestOnlyARaceIsRepeated(t *testing.T) {
+	for _, test := range []struct {
+		isRace   bool
+		statuses []int
+	}{
+		{false, []int{0}},
+		{false, []int{2}},
+		{true, []int{0, 2, 1}},
+		{true, make([]int, maxRaceAttempts)},
+	} {
+		runCount := 0
+		status, _ := knownBug{isRace: test.isRace}.repeatRace(t, func() (int, string) {
+			runCount++
+			return test.statuses[runCount-1], ""
+		})
+		if runCount != len(test.statuses) || status != test.statuses[runCount-1] {
+			t.Errorf("repeatRace returned status %d after %d runs for %+v", status, runCount, test)
+		}
+	}
+}
+
+// repeatRace returns the last result of run, which it repeats for a race until the script reports a bug.
+func (bug knownBug) repeatRace(t *testing.T, run func() (int, string)) (status int, output string) {
+	for attempt := 1; ; attempt++ {
+		if status, output = run(); status == 1 || !bug.isRace || attempt == maxRaceAttempts {
+			return status, output
+		}
+		t.Logf("attempt %d ended with status %d: %s", attempt, status, getLastLine(output))
+	}
+}
+
 func (bug knownBug) checkResult(status int, output string) error {
 	symptom, hasBug := strings.CutPrefix(getLastLine(output), "BUG: ")
 	switch {
-	case status == 0 && !bug.isRace:
+	case status == 0:
 		return fmt.Errorf("%v passed; if its bug is fixed, replace it with a test and update the known issues", bug.command)
-	case status != 0 && (status != 1 || !hasBug || !bug.symptom.MatchString(symptom)):
+	case status != 1 || !hasBug || !bug.symptom.MatchString(symptom):
 		return fmt.Errorf("exit status is %d, expected 1 with the symptom %q", status, bug.symptom)
 	}
 	return nil
