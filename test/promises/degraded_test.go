@@ -10,7 +10,7 @@ const ruleDegraded = "Degraded: the sessions leave a gateway that is cut off fro
 
 // TestDegradedGatewaysKeepPromises cuts one gateway off from the hosts. Its peers and the control nodes still hear it, so it gets no verdict.
 func TestDegradedGatewaysKeepPromises(t *testing.T) {
-	if requireExtendedRun(t); !runInOwnProcess(t) {
+	if !runInOwnProcess(t) {
 		return
 	}
 	s := newScenario("degraded")

@@ -30,7 +30,7 @@ func TestFailoverKeepsPromises(t *testing.T) {
 
 // TestDisturbedFailoverKeepsPromises loses gateways while sessions move, clients reattach, agents restart and the control plane fails.
 func TestDisturbedFailoverKeepsPromises(t *testing.T) {
-	if requireExtendedRun(t); !runInOwnProcess(t) {
+	if !runInOwnProcess(t) {
 		return
 	}
 	s := newAgentScenario("disturbed-failover")

@@ -34,7 +34,7 @@ type withdrawalRecord struct {
 
 // TestPolicyKeepsPromises revokes access and limits a tenant's sessions, while sessions move and clients reattach.
 func TestPolicyKeepsPromises(t *testing.T) {
-	if requireExtendedRun(t); !runInOwnProcess(t) {
+	if !runInOwnProcess(t) {
 		return
 	}
 	s := newScenario("policy")

@@ -39,7 +39,7 @@ func newUpgradeScenario(name string) scenario {
 }
 
 func TestUpgradesKeepPromises(t *testing.T) {
-	if requireExtendedRun(t); !runInOwnProcess(t) {
+	if !runInOwnProcess(t) {
 		return
 	}
 	s := newUpgradeScenario("upgrades")
@@ -48,7 +48,7 @@ func TestUpgradesKeepPromises(t *testing.T) {
 }
 
 func TestPublishedUpgradesKeepPromises(t *testing.T) {
-	if requireExtendedRun(t); !runInOwnProcess(t) {
+	if !runInOwnProcess(t) {
 		return
 	}
 	s := newUpgradeScenario("published-upgrades")
