@@ -14,7 +14,7 @@ func TestDegradedGatewaysKeepPromises(t *testing.T) {
 		return
 	}
 	s := newScenario("degraded")
-	s.gatewayCount, s.hasTransfers = 4, true
+	s.gatewayCount, s.hasTransfers, s.hasUsers = 4, true, true
 	s.schedules = []faultSchedule{newSchedule(10*time.Second, gatewayHostCut), newSchedule(8*time.Second, controlKill, networkClientReset)}
 	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleEOF, ruleUpload, ruleSurvival, ruleGuestSurvival, ruleStall, ruleDegraded)
 }

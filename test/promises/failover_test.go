@@ -34,7 +34,7 @@ func TestDisturbedFailoverKeepsPromises(t *testing.T) {
 		return
 	}
 	s := newAgentScenario("disturbed-failover")
-	s.duration = max(s.duration, 60*time.Second)
+	s.duration, s.hasUsers = max(s.duration, 60*time.Second), true
 	s.gatewayCount, s.hasTransfers, s.hasFailover = 4, true, true
 	s.upFlags = append(s.upFlags, "--ingress-range", "198.19.241.0/24")
 	s.schedules = []faultSchedule{

@@ -38,7 +38,7 @@ func TestPolicyKeepsPromises(t *testing.T) {
 		return
 	}
 	s := newScenario("policy")
-	s.duration = max(s.duration, 60*time.Second)
+	s.duration, s.hasUsers = max(s.duration, 60*time.Second), true
 	s.gatewayCount, s.hasTransfers, s.hasWithdrawals, s.sessionLimit = 4, true, true, 16
 	s.upFlags = []string{"--ingress-range", "198.19.241.0/24"}
 	s.schedules = []faultSchedule{

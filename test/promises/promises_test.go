@@ -18,7 +18,7 @@ var (
 	duration        = flag.Duration("duration", 0, "minimum length of a run, which otherwise injects each fault once")
 	vmCount         = flag.Int("vms", 6, "number of VMs")
 	clientCount     = flag.Int("clients", 32, "number of concurrent sessions")
-	isExtended      = flag.Bool("extended", false, "add separate users to every cluster, changes of the network's MTU and delay, and further clusters")
+	isExtended      = flag.Bool("extended", false, "add separate users to every cluster, changes of the network's MTU and delay, and the cluster with long routes")
 	outputDirectory = flag.String("output", "", "existing `directory` for the recorded histories and the nodes' logs")
 	historyPath     = flag.String("history", "", "recorded history `file` that TestSavedHistory checks")
 )

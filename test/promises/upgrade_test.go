@@ -43,6 +43,7 @@ func TestUpgradesKeepPromises(t *testing.T) {
 		return
 	}
 	s := newUpgradeScenario("upgrades")
+	s.hasUsers = true
 	s.schedules = append(s.schedules, newSchedule(6*time.Second, networkClientReset, networkClientAddress))
 	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleEOF, ruleUpload, ruleSurvival, ruleStall, ruleUpgrade, ruleClientReset, ruleGuestReset)
 }
