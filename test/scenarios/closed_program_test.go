@@ -2,7 +2,6 @@ package scenarios
 
 import (
 	"errors"
-	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -26,7 +25,7 @@ func TestGuestThatOnlyWritesToAClosedProgramIsReset(t *testing.T) {
 	require(t, errors.Join(err, closeSender(user.endpoint)))
 	harness.WaitUntil(t, clientTimeout+harness.IOTimeout, func() error {
 		if _, err := server.Write([]byte{1}); !errors.Is(err, syscall.ECONNRESET) {
-			return fmt.Errorf("the guest's write returned %v, expected ECONNRESET", err)
+			return errors.Join(errors.New("the guest's write has not failed with ECONNRESET"), err)
 		}
 		return nil
 	})
