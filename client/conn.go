@@ -74,8 +74,6 @@ type Conn struct {
 	isClosed              bool // by Close or Abort
 	// isCloseDue is set once the gateway may learn that the application reads nothing more.
 	isCloseDue bool
-	// hasDiscardedData is set by ReportDiscardedData.
-	hasDiscardedData bool
 	// isEnding is set by the first call of endSession, and hasEnded once that has told the gateway.
 	isEnding, hasEnded bool
 	// isGuestClosed is the last answer to a GuestProbe frame.

@@ -288,9 +288,6 @@ func (c *connection) handleAttached(payload []byte) ([]byte, error) {
 	if increment := conn.download.CreditLimit() - c.statedLimit; increment > 0 {
 		reply = frame.AppendCredit(reply, int(increment))
 	}
-	if conn.hasDiscardedData {
-		reply = frame.AppendHeader(reply, frame.TypeDiscard, 0)
-	}
 	return reply, nil
 }
 

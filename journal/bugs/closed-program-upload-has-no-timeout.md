@@ -1,13 +1,9 @@
-# A guest that only wrote to a closed program was never reset
+# A guest that only writes to a closed program is never reset
 
-**Found by** the review of users' reports, and listed as a known issue.
+**Found by** the review of users' reports. It remains a known issue.
 
-**Symptom.** A program closed its connection to `forward` before the guest had its whole upload. The guest only wrote, so the session never ended, and held up a drain.
+**Symptom.** A program closes its connection to `forward` before the guest has its whole upload. The guest only writes, so the session never ends, and holds up a drain.
 
-**Cause.** `forward` discarded the guest's bytes, and kept the session for the upload. The gateway has a timeout for this case, but applied it only to a session without a client.
+**Cause.** `forward` discards the guest's bytes, and keeps the session for the upload. The gateway has a timeout for this case, but applies it only to a session without a client.
 
-**Fix.** `forward` sends a Discard frame, which need not wait behind the upload. The gateway then resets a running guest that takes no byte for the client timeout. A pause, or a write that the client blocks, starts the timeout again. A timeout in `forward` was rejected: it sees progress only in steps of the window, and no pause, so it would discard a slow reader's upload.
-
-**Cost.** One frame type, and the method `Conn.ReportDiscardedData`. A transfer starts the timeout again.
-
-**Tests.** `scenarios.TestGuestThatOnlyWritesToAClosedProgramIsReset`, `client.TestDiscardFrameIsRepeatedOnEachConnection`, and four cases of `session.TestScripts`.
+**Attempt that failed.** In commit aa03083d, `forward` reported the discarded bytes in a frame, and the gateway reset a running guest that took no byte for the client timeout. That ended the session of the report. It also broke `scenarios.TestForwardDeliversAClosedUploadToASlowGuest`: a guest that echoes five bytes a second opens its TCP window for none of them, and was reset with 6,316 of 150,000 bytes. To the gateway, that guest looks the same as one that only writes. A complete upload ranks above a timely reset, so the change was reverted.

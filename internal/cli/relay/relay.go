@@ -90,8 +90,6 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 			outputErr = local.closeWrite()
 		} else if conn.Err() != nil && local.flushOutput != nil {
 			local.flushOutput()
-		} else if local.isOneSocket {
-			conn.ReportDiscardedData()
 		}
 		if outputErr == nil || conn.Err() != nil || local.isInputComplete == nil || !local.isInputComplete() {
 			downloaded <- outputErr

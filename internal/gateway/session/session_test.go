@@ -220,7 +220,6 @@ var events = map[string]func(*script){
 	"attach-at-start": func(s *script) { s.attachAt(0, false) },
 	"short-fin":       func(s *script) { s.OnClientFin(make([]byte, 8), s.now) },
 
-	"discard":          func(s *script) { s.OnClientDiscard(s.now) },
 	"keeps-connection": func(s *script) { s.keepsConnection = true },
 
 	"plain":        func(s *script) { s.isPlain = true },
@@ -527,16 +526,6 @@ func TestScripts(t *testing.T) {
 		"a drain's client timeout includes the wait after a guest's reset": {
 			"connected draining blocked guest-data unreachable 115s guest-rst 4s => GuestReset", "3s => release:client_timeout Closed",
 		},
-		"a guest that only writes to a closed program is reset": {
-			"connected data guest-data discard 119s => guest-data data Open", "3s => guest-rst connection_reset Failed",
-		},
-		"so is one that has the program's FIN queued": {
-			"connected data fin discard close 119s => guest-data guest-fin Delivering", "3s => guest-rst connection_reset Failed",
-		},
-		"a closed program's upload waits for a slow or paused guest": {
-			"connected data discard 100s ack-data data 100s paused 1h running 100s ack-data 24h => guest-data guest-data Open",
-		},
-		"a closed program's upload waits for a blocked guest": {"connected data discard blocked guest-data 24h => guest-data Open"},
 		"an eviction ends a failure's wait": {
 			"connected unreachable fail 5m evict => guest-rst vm_gone Failed", "1s => release:vm_gone Closed",
 		},

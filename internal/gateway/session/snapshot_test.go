@@ -20,7 +20,7 @@ func TestSnapshotCoversEveryField(t *testing.T) {
 		streams.output.queue streams.output.confirmed streams.output.addedCredit streams.output.sentSize streams.output.isRetaining streams.output.hasSentFin
 		waitStart streams.inputReservation streams.windowReservation`
 	// These describe the process, the client's connection, or the growth of a window.
-	rebuilt := `discardWaitStart takenCount isClientUnreachable hasRequestedCredit attachment.isResultDue
+	rebuilt := `takenCount isClientUnreachable hasRequestedCredit attachment.isResultDue
 		streams.client streams.owner streams.account streams.isDetached streams.isAckRequested streams.windowStepAt streams.output.nextIndex streams.output.isFinLost`
 	// These are zero in a session that can move.
 	const unused = `connectDeadline isEvicted hasSilentTarget pauseWait isOverdue`

@@ -28,7 +28,6 @@
 // successor's incarnation, while the streams continue. Unready says that the handshake has failed or is slow, and
 // that the session must not move before Ready. Redirect is the gateway's last frame, and the client then attaches there.
 //
-// Discard says, on each connection, that the guest has written bytes whose reader has gone. It need not wait for the upload.
 // The client sends Close when it takes no more bytes. Before its Fin, that resets the guest after the preceding bytes.
 // The gateway sends End once both streams have ended and the guest has acknowledged every byte, or Reset if that
 // fails. The client's last frame is End, which confirms either result, or else aborts the session. The gateway answers EndAck.
@@ -106,7 +105,6 @@ const (
 	TypeUnready
 	TypeEndRequest
 	TypeEndAck
-	TypeDiscard
 )
 
 // AppendHeader appends the header of a frame with payloadSize bytes.
