@@ -114,6 +114,8 @@ func (receiver *streamReceiver) applyHistoryMark(signed *ovgatev1.Signed) error 
 	if err := proto.Unmarshal(signed.Payload, mark); err != nil {
 		return fmt.Errorf("decode the history mark: %w", err)
 	}
+	// A control node of version 0.2.0 sends no revocation clock, but its store can have revocations from earlier terms.
+	callHandler(receiver.handler.RevocationClock, mark.TermStartedUnixUs)
 	if mark.ReportsSinceUnixUs != receiver.reportsSinceUnixUs {
 		receiver.reportsSinceUnixUs = mark.ReportsSinceUnixUs
 		callHandler(receiver.handler.ReportsSince, mark.ReportsSinceUnixUs)

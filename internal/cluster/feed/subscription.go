@@ -70,7 +70,8 @@ type Handler struct {
 	Overlay   func(*ovgatev1.OverlayRecord)
 	// OverlayRevisionChanged follows each change of Subscription.OverlayRevision.
 	OverlayRevisionChanged func()
-	// RevocationClock receives the time of the store's last SessionRevocation, after every record of that revocation.
+	// RevocationClock receives the time of the store's last SessionRevocation, after every record of that revocation,
+	// and the start of the store's term. The clock is the maximum of both, as in a ticket.
 	RevocationClock func(unixUs int64)
 	// Rotation receives each signed Authorities.
 	Rotation func(*ovgatev1.Signed)
