@@ -29,7 +29,8 @@ type UserRevocation struct {
 	// LastToken is deleted after all others, so that its holder can finish the revocation.
 	LastToken string
 
-	// names and subjects have User, and those of the logins with that name or address, also of ones that an earlier call has deleted.
+	// subjects has those of the logins with User as name or address, and names has User and the names of all logins
+	// of those subjects. Both include the logins that an earlier call has deleted.
 	names    map[string]bool
 	subjects map[loginSubject]bool
 }
@@ -64,7 +65,7 @@ func (transaction *Transaction) RevokeUser(revocation *UserRevocation, maxWriteC
 	digests := []uint64{wire.ComputeUserDigest(revocation.User)}
 	for _, token := range part.DeletedTokens {
 		transaction.removeToken(token, false)
-		if revocation.isOwnLogin(token) {
+		if revocation.hasSubject(token) {
 			digests = append(digests, wire.ComputeUserDigest(token.User), wire.ComputeSubjectDigest(token.OidcIssuer, token.OidcSubject))
 		}
 	}
@@ -79,6 +80,10 @@ func (revocation *UserRevocation) isOwnLogin(token *ovgatev1.Token) bool {
 	return token.OidcIssuer != "" && (wire.NormalizeUser(token.User) == name || wire.NormalizeUser(token.Email) == name)
 }
 
+func (revocation *UserRevocation) hasSubject(token *ovgatev1.Token) bool {
+	return revocation.subjects[loginSubject{token.OidcIssuer, token.OidcSubject}]
+}
+
 // listTokens returns the tokens to delete, in order. The user's own logins are late, since they lead to its other names.
 func (revocation *UserRevocation) listTokens(state *State) []*ovgatev1.Token {
 	if revocation.names == nil {
@@ -89,17 +94,22 @@ func (revocation *UserRevocation) listTokens(state *State) []*ovgatev1.Token {
 		switch token := stored.Token; {
 		case token.Tenant != revocation.Tenant:
 		case revocation.isOwnLogin(token):
-			// Token.Email adds no name, since anyone can enter another's address at some providers.
-			revocation.names[wire.NormalizeUser(token.User)], revocation.subjects[loginSubject{token.OidcIssuer, token.OidcSubject}] = true, true
+			revocation.subjects[loginSubject{token.OidcIssuer, token.OidcSubject}] = true
 			logins = append(logins, token)
 		default:
 			others = append(others, token)
 		}
 	}
+	// A login under a former address has only the subject in common with the others.
+	formerLogins := slices.DeleteFunc(slices.Clone(others), func(token *ovgatev1.Token) bool { return !revocation.hasSubject(token) })
+	logins = append(formerLogins, logins...)
+	for _, token := range logins {
+		// Token.Email adds no name, since anyone can enter another's address at some providers.
+		revocation.names[wire.NormalizeUser(token.User)] = true
+	}
 	isRevoked := func(name string) bool { return name != "" && revocation.names[wire.NormalizeUser(name)] }
 	tokens := append(slices.DeleteFunc(others, func(token *ovgatev1.Token) bool {
-		return !isRevoked(token.User) && !isRevoked(token.Email) && !slices.ContainsFunc(token.AncestorUsers, isRevoked) &&
-			!revocation.subjects[loginSubject{token.OidcIssuer, token.OidcSubject}]
+		return revocation.hasSubject(token) || !isRevoked(token.User) && !isRevoked(token.Email) && !slices.ContainsFunc(token.AncestorUsers, isRevoked)
 	}), logins...)
 	if index := slices.IndexFunc(tokens, func(token *ovgatev1.Token) bool { return token.Name == revocation.LastToken }); index >= 0 {
 		return slices.Concat(tokens[:index], tokens[index+1:], tokens[index:index+1])

@@ -97,6 +97,25 @@ func TestUserRevocationFollowsALoginsAddress(t *testing.T) {
 	}
 }
 
+func TestUserRevocationEndsTheDescendantsOfALoginUnderAFormerAddress(t *testing.T) {
+	transaction, now := newTenantTransaction(t, "10.0.0.0/24"), time.Now()
+	_, former := createLogin(t, transaction, describeLogin("1", "former@example.com", "former@example.com", now))
+	createLogin(t, transaction, describeLogin("1", "new@example.com", "new@example.com", now))
+	_, other := createLogin(t, transaction, describeLogin("2", "other@example.com", "other@example.com", now))
+	createDescendant(t, transaction, former, "bob")
+	replaced := createDescendant(t, transaction, former, "carol")
+	replacedPrincipal, otherPrincipal := transaction.DescribePrincipal(Caller{replaced}), transaction.DescribePrincipal(Caller{other})
+	requireCode(t, "the deletion", transaction.DeleteToken("red", replaced.Name, true), success)
+
+	isRevoked := revokeUser(t, transaction, "new@example.com")
+	if !isRevoked(replacedPrincipal) || isRevoked(otherPrincipal) {
+		t.Errorf("isRevoked is %t for the descendant and %t for the other user, expected true and false", isRevoked(replacedPrincipal), isRevoked(otherPrincipal))
+	}
+	if len(transaction.Tokens) != 1 || transaction.Tokens[other.Name] == nil {
+		t.Errorf("the tokens %v remain, expected only %v", transaction.Tokens, other)
+	}
+}
+
 func TestUnverifiedAddressRevokesNoOtherUser(t *testing.T) {
 	transaction, now := newTenantTransaction(t, "10.0.0.0/24"), time.Now()
 	createLogin(t, transaction, describeLogin("mallory", "mallory", "alice@example.com", now))
