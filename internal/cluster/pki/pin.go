@@ -104,6 +104,16 @@ func (credentials *Credentials) IsFromReplacedAuthority(certificate *x509.Certif
 	})
 }
 
+// DescribeRotation returns the pin of the CA that has certified the signer, and the start of the validity of the CA that signed adds.
+// Both are zero for an invalid document.
+func DescribeRotation(signed *ovgatev1.Signed) (issuerPin string, addedAt time.Time) {
+	issuer, endorsed := verifyRotation(signed)
+	if issuer == nil {
+		return "", time.Time{}
+	}
+	return computePin(issuer), endorsed[len(endorsed)-1].NotBefore
+}
+
 // findIssuer returns nil if none of authorities has signed certificate.
 func findIssuer(authorities []*x509.Certificate, certificate *x509.Certificate) *x509.Certificate {
 	for _, authority := range authorities {
