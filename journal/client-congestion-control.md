@@ -73,3 +73,7 @@ Pacing those transfers is the next thing to try. The kernel's round trip of the 
 - A lost NAT mapping is noticed 250 ms later.
 - An unanswered datagram holds a descriptor for 4 s instead of 1 s.
 - While no broker answers, a `Dial` waits for up to 30 s, and fails at its own timeout.
+
+## Clients that share one core are not fixed
+
+5,000 users with failover share one core, and need 10 s of it. In the one complete run, on a core that other work used too, 2,506 sessions were lost and 1,767 still waited after 75 s. The clients sent 2,500 to 3,500 queries a second throughout, probably for the search after each failed handshake. The prototype lost none, and it scaled the handshakes' timeouts. That was added afterwards, but three runs with it did not open the 5,000 sessions in time. Whether the machine's load or that change was the cause is not known.
