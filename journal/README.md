@@ -13,6 +13,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [benchmark-method.md](benchmark-method.md) | Benchmark method |
 | [broker-reads.md](broker-reads.md) | What the broker reads, and when |
 | [certificate-rotation.md](certificate-rotation.md) | Replacing the CA, and removing a node |
+| [client-congestion-control.md](client-congestion-control.md) | Congestion control of the client's recovery |
 | [client-cost.md](client-cost.md) | The client's CPU time for each message |
 | [client-failover.md](client-failover.md) | Finding a broker and a gateway that answer |
 | [client-leg-credit.md](client-leg-credit.md) | Credit in both directions |
@@ -31,7 +32,9 @@ Each entry has one design decision, with the options that were tried and their f
 | [device-setup.md](device-setup.md) | A resume takes no RTNL lock |
 | [diagnostics.md](diagnostics.md) | Showing a user which leg is slow |
 | [directory-feed.md](directory-feed.md) | The directory feed |
+| [end-confirmation.md](end-confirmation.md) | Ending a session whose client has gone |
 | [event-loop-wait.md](event-loop-wait.md) | How an event loop waits |
+| [failover-read.md](failover-read.md) | Reading an agent's record for a failover |
 | [failover.md](failover.md) | Continuing a session after its gateway's crash |
 | [failure-tests.md](failure-tests.md) | Testing the outcome table, and what it found |
 | [failures-workload.md](failures-workload.md) | `failures.yaml` on one machine |
@@ -107,6 +110,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [resume-frames.md](resume-frames.md) | Fewer frames at a resume, and the window after a move |
 | [resume-latency.md](resume-latency.md) | Where the milliseconds of a resume go |
 | [resume-preload.md](resume-preload.md) | Taking the last round trip out of a resume |
+| [revocation-predicates.md](revocation-predicates.md) | A revocation is a stored predicate |
 | [revocation.md](revocation.md) | Revocations and the login proof |
 | [saturated-link.md](saturated-link.md) | Goodput on a saturated gateway link |
 | [separate-users.md](separate-users.md) | Separate users, without pacing |
@@ -124,6 +128,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [soak.md](soak.md) | The soak with transfers and failover |
 | [split-client-hello.md](split-client-hello.md) | A split ClientHello made the gateway hold a client's last bytes |
 | [ssh-connection-sharing.md](ssh-connection-sharing.md) | Shared SSH connections and tenants |
+| [ssh-master-guard.md](ssh-master-guard.md) | No master connection without a scope |
 | [stalls-at-high-loss.md](stalls-at-high-loss.md) | The longest stalls at 20% loss |
 | [static-ssh-blocks.md](static-ssh-blocks.md) | Static blocks in the ssh configuration |
 | [store-history.md](store-history.md) | A store notices its own rollback |

@@ -179,3 +179,17 @@ By reading, of every changed or deleted test from fc94469 to 33e3a5e, outside `t
 | The deterministic simulation accepts a delivery by a host that has attached another host's VM ID. | Only under that new fault. It shows that a packet in transit to a former location reaches whatever that host has attached. |
 
 A second pass up to 5163640 found nothing loosened either. `TestVerdictResetsIdleConnections` now gives a restarted agent a feed snapshot, which is narrower on purpose: a state file alone is no evidence. A wait of 1 s in `TestOperatorFindsTheCauseOfAStall` keeps its assertion on the idle time.
+
+## Tenth review
+
+By reading, of the tests that had changed up to 0.2.0. Three changes had hidden faults of the product.
+
+| Change | Correction |
+| --- | --- |
+| P3's 5 s began only with a quorum that ran for 3.5 s, also for the clients of a killed process. | [They count from the kill again](bugs/quorum-ends-before-the-verdict.md). |
+| After a failed rehearsal, `zone-loss.yaml` let 1% instead of 80% of its clients reconnect at once, spread the others over 90 s, and lost its limit on the reconnect time. | All three are restored. The slow variant is `zone-loss-slow-return.yaml`. The restored one has not run at full size. |
+| The extended clusters of `test/promises` were outside CI. | Five now run by default. The long routes, and the changes of the MTU and delay, still need `-extended`. |
+
+A script for the stall after a series of pauses on a long route was meant as the expected failure of the long routes. It reached 1.6 s, and 2.1 s once on busy cores, so it shows nothing reliably and was not kept.
+
+The tests that changed with the fixes to revocations were read separately. One was weaker: `rules_test.go` no longer expects a revocation for a token that is gone. A gateway of 0.2.0 needs that record, so `user revoke` leaves such a session open there. To restore it, the command would have to list the sessions again, which [the design](revocation-predicates.md) removed, and only for older programs. It is an upgrade step instead.

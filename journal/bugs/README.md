@@ -2,42 +2,55 @@
 
 | Entry | Subject |
 | --- | --- |
+| [abandoned-dial-stays-open.md](abandoned-dial-stays-open.md) | A failed dial left the guest a silent connection for 12 hours |
 | [abort-after-a-complete-stream.md](abort-after-a-complete-stream.md) | `AbortAfterWrites` after `CloseWrite` resets nothing |
 | [abort-of-a-return-migration.md](abort-of-a-return-migration.md) | An aborted migration to the previous host hung without a control plane |
 | [abort-refused-after-cancel.md](abort-refused-after-cancel.md) | The source refused an Abort that the API allows |
 | [aborted-socket-takes-datagrams.md](aborted-socket-takes-datagrams.md) | `ss -K` left an agent ready, but it received nothing |
+| [address-removed-before-resets.md](address-removed-before-resets.md) | An ending gateway left its published clients without a reset |
 | [agent-needs-more-capabilities.md](agent-needs-more-capabilities.md) | An agent with the documented capabilities of 4926c63 attached no guest |
 | [alias-check-ignores-command-line.md](alias-check-ignores-command-line.md) | The alias check overrode a `HostName` that names no VM |
 | [assumed-lost-member-runs.md](assumed-lost-member-runs.md) | A member that was assumed lost kept running |
 | [attach-ignores-its-device.md](attach-ignores-its-device.md) | Attach succeeded with a device that did not serve the VM |
 | [backend-removal-ignores-unknown-name.md](backend-removal-ignores-unknown-name.md) | `service backend remove` succeeded for a mistyped name |
+| [background-upgrade-waits-for-drain.md](background-upgrade-waits-for-drain.md) | `--replace --background` did not return after its new process got SIGTERM |
+| [backup-fails-beside-slow-disk.md](backup-fails-beside-slow-disk.md) | One in three backups fails while one member's disk is slow |
 | [backup-to-dash.md](backup-to-dash.md) | `ovgate backup - > FILE` succeeded without a backup in FILE |
 | [bbr-stall-after-lossy-resume.md](bbr-stall-after-lossy-resume.md) | A guest with BBR stalls after a migration during heavy loss |
 | [blocked-port-stays-offered.md](blocked-port-stays-offered.md) | A gateway with a blocked port stays in the offers |
 | [both-sides-issue-verdicts.md](both-sides-issue-verdicts.md) | Both sides of a partition issued verdicts |
 | [bridge-entry-hides-api-port.md](bridge-entry-hides-api-port.md) | The bridge's FDB entry hid a port of the host API |
 | [bridge-floods-session-bytes.md](bridge-floods-session-bytes.md) | A bridge flooded session bytes while a TAP device had no filters |
+| [busy-client-moved-without-ready.md](busy-client-moved-without-ready.md) | A drain moved a busy client to a gateway that it could not reach |
 | [busy-sessions-on-losing-side.md](busy-sessions-on-losing-side.md) | Busy sessions outlived their gateway's verdict on a partition's losing side |
 | [bytes-before-reset-dropped.md](bytes-before-reset-dropped.md) | A reading client lost the bytes before a guest's reset |
 | [canceled-deadline-resets-sessions.md](canceled-deadline-resets-sessions.md) | A canceled deadline still reset sessions |
 | [check-expects-isolated-gateway-to-survive.md](check-expects-isolated-gateway-to-survive.md) | The independent check expects an isolated gateway to survive |
 | [client-tests-fail-under-load.md](client-tests-fail-under-load.md) | Two client tests failed on busy cores |
 | [client-tests-need-fast-handshakes.md](client-tests-need-fast-handshakes.md) | Three client tests depended on fast handshakes |
+| [close-record-of-failed-over-session.md](close-record-of-failed-over-session.md) | A lost gateway writes `session_close` for sessions that continue by failover |
 | [close-stalls-http-transport.md](close-stalls-http-transport.md) | With net/http, one paused VM stalled the requests to every VM |
+| [closed-port-drops-syns-during-upgrade.md](closed-port-drops-syns-during-upgrade.md) | A port that closed during an upgrade in place dropped SYNs |
+| [closed-program-upload-has-no-timeout.md](closed-program-upload-has-no-timeout.md) | A guest that only writes to a closed program is never reset |
 | [closed-sender-starved-of-credit.md](closed-sender-starved-of-credit.md) | A closed sender's upload was lost between two credits |
+| [closed-session-cannot-fail-over.md](closed-session-cannot-fail-over.md) | After `Close`, a session whose guest writes cannot fail over, and its upload is cut off |
 | [coalescing-hides-corruption.md](coalescing-hides-corruption.md) | The agent hid corrupted bytes from the TCP checksum |
+| [commands-stay-on-control-node-without-reports.md](commands-stay-on-control-node-without-reports.md) | `gateway drain --wait` does not return, and `status` reports an outage, at a control node without the gateways' reports |
 | [compaction-panics-at-damaged-key.md](compaction-panics-at-damaged-key.md) | A compaction panics at a damaged key |
 | [compaction-test-measures-throughput.md](compaction-test-measures-throughput.md) | The test of compaction by growth measured the machine's throughput |
 | [complete-stream-lost-at-reset.md](complete-stream-lost-at-reset.md) | The commands discarded a complete download at a later reset |
+| [completed-sessions-fill-replay-budget.md](completed-sessions-fill-replay-budget.md) | Completed sessions fill a VM's replay budget, and a later failover fails |
 | [conformance-test-aborts-a-close.md](conformance-test-aborts-a-close.md) | The client's conformance test aborted a Close |
 | [connect-as-init-ignored-signals.md](connect-as-init-ignored-signals.md) | As a container's first process, `connect` ignored signals |
 | [connect-gives-up-stdin.md](connect-gives-up-stdin.md) | `connect` gave up stdin 5 s after the guest's half-close |
 | [connect-socket-false-eof.md](connect-socket-false-eof.md) | `connect` on a TCP socket turned resets into EOF |
+| [connect-takes-silence-for-a-close.md](connect-takes-silence-for-a-close.md) | `connect` reset a half-closed guest that still read, and exited with 0 |
 | [connection-after-qemu-offer.md](connection-after-qemu-offer.md) | A QEMU guest kept a dead gateway's connection that was opened after the offer |
 | [control-path-too-long.md](control-path-too-long.md) | The scoped `ControlPath` could be too long |
 | [cookie-request-before-unread-abort.md](cookie-request-before-unread-abort.md) | A request is read twice before the agent has read the guest's abort |
 | [cookie-request-repeats.md](cookie-request-repeats.md) | A guest with SYN cookies read one request several times |
 | [copied-hint-takes-handshakes.md](copied-hint-takes-handshakes.md) | A copied hint took all of a tenant's handshakes |
+| [create-store-leaves-files-to-root.md](create-store-leaves-files-to-root.md) | After `ovgated create-store`, a control node with its own user does not start |
 | [cut-off-gateway-keeps-publication.md](cut-off-gateway-keeps-publication.md) | A gateway without the control plane kept admitting published clients |
 | [damaged-record-ignored.md](damaged-record-ignored.md) | A record that did not decode was ignored |
 | [damaged-replica-spreads.md](damaged-replica-spreads.md) | One damaged disk destroyed or changed all three replicas |
@@ -53,6 +66,8 @@
 | [deletion-before-the-stop-event.md](deletion-before-the-stop-event.md) | A deletion on a frozen source ended a living VM |
 | [deletion-on-the-source.md](deletion-on-the-source.md) | A deletion on a migration's source ended a living VM |
 | [deletions-ignore-tenant-flag.md](deletions-ignore-tenant-flag.md) | Two deletions ignored an operator's `--tenant` |
+| [descendants-behind-deleted-token.md](descendants-behind-deleted-token.md) | `token delete` did not list a token that descended through a deleted one |
+| [descriptor-shortage-refuses-a-resume.md](descriptor-shortage-refuses-a-resume.md) | An agent that is short of descriptors refuses a valid `Resume` as `invalid_argument` |
 | [dial-returns-to-dead-offer.md](dial-returns-to-dead-offer.md) | A dial spent its time on a dead gateway with void tickets |
 | [docs-contradictions.md](docs-contradictions.md) | The documentation contradicted itself |
 | [domain-restored-paused.md](domain-restored-paused.md) | A domain that was restored paused was never attached |
@@ -60,6 +75,7 @@
 | [download-lost-after-guest-close.md](download-lost-after-guest-close.md) | A migration truncated a download that its guest had closed |
 | [drain-in-short-outage.md](drain-in-short-outage.md) | A drain during a short outage was reported as `gateway_lost` |
 | [drain-of-losing-side.md](drain-of-losing-side.md) | A drain did not hold on a partition's losing side |
+| [draining-gateway-hides-unheard-host.md](draining-gateway-hides-unheard-host.md) | `status` has no problem while only a draining gateway hears a host |
 | [dropped-audit-record.md](dropped-audit-record.md) | A full log queue lost a write's audit record |
 | [duplicate-matches-syn-cookie.md](duplicate-matches-syn-cookie.md) | A duplicated datagram matched a SYN cookie |
 | [duplicate-syn-after-handoff.md](duplicate-syn-after-handoff.md) | A duplicate SYN broke a half-closed session after an aborted migration |
@@ -67,19 +83,29 @@
 | [early-host-timeout.md](early-host-timeout.md) | The host timeout counted silence from before a VM's arrival |
 | [empty-and-octal-flags.md](empty-and-octal-flags.md) | `--allow ""` admitted every source, and `--port 0022` meant 18 |
 | [end-after-unsaved-arrival.md](end-after-unsaved-arrival.md) | A domain's end was missed after an unsaved or unseen arrival |
+| [end-in-post-copy-hangs-sessions.md](end-in-post-copy-hangs-sessions.md) | A domain that ends during post-copy leaves its sessions hanging |
+| [ended-login-keeps-standby-tickets.md](ended-login-keeps-standby-tickets.md) | A login that a renewal had ended still opened sessions |
 | [ended-port-quarantine-repeats.md](ended-port-quarantine-repeats.md) | A gateway repeated a public port's quarantine |
 | [ended-successor-holds-clients.md](ended-successor-holds-clients.md) | A gateway that had ended kept its failover clients waiting |
 | [endless-probing-at-a-shrunk-window.md](endless-probing-at-a-shrunk-window.md) | A repair probed forever, and its session hung |
 | [equal-mac-refuses-deletion.md](equal-mac-refuses-deletion.md) | Another guest's MAC address refuses a deletion |
+| [evacuated-guest-misses-its-reset.md](evacuated-guest-misses-its-reset.md) | A guest that leaves a host whose agent is down is not reset after a second migration |
 | [external-restore-unnoticed.md](external-restore-unnoticed.md) | A quick restore of an external etcd went unnoticed |
+| [failed-session-holds-up-drain.md](failed-session-holds-up-drain.md) | A vanished client held up a drain beyond the client timeout |
 | [failed-start-closes-public-ports.md](failed-start-closes-public-ports.md) | A gateway in a restart loop closed the other's public ports |
+| [failover-after-transfer-during-pause.md](failover-after-transfer-during-pause.md) | A session that moves during its VM's pause cannot fail over |
+| [failover-read-timed-out.md](failover-read-timed-out.md) | Downloads with failover were lost over a long route, or if there were many |
+| [failover-waits-at-successor-without-host.md](failover-waits-at-successor-without-host.md) | A failover waits 8 s at a gateway that does not reach the VM's host |
 | [failure-workloads-break-promises.md](failure-workloads-break-promises.md) | The failure workloads break promises on one machine |
 | [false-address-change.md](false-address-change.md) | A NAT with several addresses caused a false "address has changed" |
 | [faulty-external-member.md](faulty-external-member.md) | One faulty member of an external etcd stopped a broker, or most writes |
+| [finished-session-stays.md](finished-session-stays.md) | A finished session stayed at its gateway for 12 hours |
 | [first-bytes-get-no-repair.md](first-bytes-get-no-repair.md) | A guest's first bytes get no timer repair |
+| [first-login-trusts-any-server.md](first-login-trusts-any-server.md) | A first login trusted whichever server answered |
 | [flushed-bridge-rule.md](flushed-bridge-rule.md) | A restart did not restore a flushed bridge rule |
 | [former-host-takes-domain.md](former-host-takes-domain.md) | A domain's former host could take it at any later time |
 | [former-members-count.md](former-members-count.md) | Former members counted in verdict quorums |
+| [forward-after-logout.md](forward-after-logout.md) | After `logout`, a running `forward` still opened sessions |
 | [forward-changes-scope.md](forward-changes-scope.md) | `forward` followed a name into another tenant or cluster |
 | [forward-discards-without-limit.md](forward-discards-without-limit.md) | `forward` discards a guest's stream without limit |
 | [forward-dropped-complete-upload.md](forward-dropped-complete-upload.md) | `forward` dropped an upload that was written during a long pause |
@@ -91,7 +117,9 @@
 | [frozen-agent-and-reused-tap-device.md](frozen-agent-and-reused-tap-device.md) | A frozen agent gave a destroyed VM's bytes to the next VM |
 | [frozen-backup-resets-successor.md](frozen-backup-resets-successor.md) | A frozen backup reset a healthy gateway's published sessions |
 | [frozen-broker-old-report.md](frozen-broker-old-report.md) | A frozen broker took an old report for a new one |
+| [full-gateway-evicts-reattachments.md](full-gateway-evicts-reattachments.md) | A gateway that is full by its descriptor limit evicts its own sessions' reattachments |
 | [full-store-refuses-writes.md](full-store-refuses-writes.md) | Tenants filled the store, which then refused all writes permanently |
+| [gateway-drops-proof-of-ca-replacement.md](gateway-drops-proof-of-ca-replacement.md) | A client that sleeps through two replacements of the CA sometimes cannot reattach |
 | [guest-backoff-not-repaired.md](guest-backoff-not-repaired.md) | A default Linux guest waited for its backed-off timer |
 | [guest-flood.md](guest-flood.md) | Guests without a session stalled other tenants |
 | [guest-fragmentation-needed.md](guest-fragmentation-needed.md) | A guest's ICMP "fragmentation needed" was ignored |
@@ -102,10 +130,12 @@
 | [held-ack-outside-a-firewalls-window.md](held-ack-outside-a-firewalls-window.md) | A held ACK was outside a firewall's window, and its session hung |
 | [held-datagrams-after-wrap.md](held-datagrams-after-wrap.md) | Held datagrams replaced bytes 4 GiB later |
 | [host-removal-test-counts-both-directions.md](host-removal-test-counts-both-directions.md) | The test of a host's removal counted the guest's own retransmissions |
+| [hot-plugged-interface-leaks-session-bytes.md](hot-plugged-interface-leaks-session-bytes.md) | A hot-plugged interface sends session bytes to the guest's router |
 | [hung-neighbors-stall-migration.md](hung-neighbors-stall-migration.md) | Hung domains stalled another domain's arrival |
 | [icmp-errors-reach-the-application.md](icmp-errors-reach-the-application.md) | The repair's ICMP errors fail a socket with IP_RECVERR |
 | [idle-client-counted-as-absent.md](idle-client-counted-as-absent.md) | An idle client counted as absent at its gateway's crash |
 | [idle-domain-listed-as-running.md](idle-domain-listed-as-running.md) | An idle domain was listed as running after a restore |
+| [import-accepts-deleted-unregistered-id.md](import-accepts-deleted-unregistered-id.md) | `vm import` accepts the ID of a deleted VM that only its host knew |
 | [import-after-deletion.md](import-after-deletion.md) | A domain that was imported again stayed unreachable for 5 minutes |
 | [import-before-renumbering.md](import-before-renumbering.md) | A VM was unreachable if its host's endpoint changed between its import and its start |
 | [import-revives-deleted-id.md](import-revives-deleted-id.md) | An import revives a deleted VM's ID after an hour |
@@ -114,12 +144,15 @@
 | [independent-check-without-cpu-time.md](independent-check-without-cpu-time.md) | The independent check fails on a machine short of CPU time |
 | [interrupted-ca-steps.md](interrupted-ca-steps.md) | Interrupted `ca` steps were wrong or could not be repeated |
 | [invalid-certificate-escapes-removal.md](invalid-certificate-escapes-removal.md) | A host with an invalid certificate escaped its removal |
+| [issuer-without-group-admits-everyone.md](issuer-without-group-admits-everyone.md) | An issuer without a group admitted every user of the provider |
 | [keepalive-after-half-close.md](keepalive-after-half-close.md) | The keepalive came too late for a guest's firewall |
 | [kernel-ends-sessions.md](kernel-ends-sessions.md) | A gateway's kernel ended sessions before the client timeout |
 | [key-exchange-without-slot.md](key-exchange-without-slot.md) | A client could have its key exchange computed without a slot |
 | [kill-crashes-libvirtd.md](kill-crashes-libvirtd.md) | A SIGKILL of the agent could crash libvirtd 9.0 |
+| [killed-while-attaching.md](killed-while-attaching.md) | The guest of a client that was killed while it attached got no reset |
 | [large-listing-test-times-out.md](large-listing-test-times-out.md) | The store's tests with large requests timed out |
 | [large-log-blocks-copies.md](large-log-blocks-copies.md) | No member could copy a replica with a large log |
+| [last-bytes-missing-after-verification.md](last-bytes-missing-after-verification.md) | Four of 1,000,000 sessions lacked their last 3,556 bytes at the end of a run |
 | [last-bytes-on-persistent-device.md](last-bytes-on-persistent-device.md) | A guest's last bytes were lost on a persistent TAP device |
 | [last-message-before-abort.md](last-message-before-abort.md) | `forward` lost the last message before a local RST |
 | [last-message-before-client-reset.md](last-message-before-client-reset.md) | A published client's last message was lost before its RST |
@@ -128,6 +161,7 @@
 | [late-confirmations.md](late-confirmations.md) | Hosts that answered over 1 s late prevented a verdict |
 | [late-registration-delays-verdict.md](late-registration-delays-verdict.md) | A late registration delayed a verdict |
 | [late-resets-after-a-guests-fin.md](late-resets-after-a-guests-fin.md) | Delivering complete streams had delayed or hidden failures |
+| [leftover-source-ends-a-running-vm.md](leftover-source-ends-a-running-vm.md) | Destroying the source's leftover copy ends a VM that runs on the destination |
 | [less-strict-checks.md](less-strict-checks.md) | Failures were answered in the simulator, a test and the checkers |
 | [libvirt-test-races-the-agents.md](libvirt-test-races-the-agents.md) | TestLibvirt raced the agents |
 | [listed-witnesses-lost.md](listed-witnesses-lost.md) | A client hung if its five witnesses failed with its gateway |
@@ -137,30 +171,47 @@
 | [long-round-trip.md](long-round-trip.md) | A round trip of 2 s stopped all new sessions |
 | [longer-route-with-smaller-mtu.md](longer-route-with-smaller-mtu.md) | A longer route with a smaller MTU stalled downloads |
 | [lost-external-store.md](lost-external-store.md) | Running control nodes accepted an external etcd that had lost their records |
+| [lost-neighbors-delay-resets.md](lost-neighbors-delay-resets.md) | Lost clients on the public segment delayed the resets of all others |
+| [maintenance-batch-exceeds-request-size.md](maintenance-batch-exceeds-request-size.md) | About 900 records of ended gateway processes make the store's maintenance fail at every attempt |
+| [mass-failover-misses-its-timeout.md](mass-failover-misses-its-timeout.md) | A mass failover missed its 30 s, because the clients' queries took the link |
 | [member-blocks-token-deletion.md](member-blocks-token-deletion.md) | A member could keep its admin from deleting tokens |
+| [member-with-hung-disk-counts-as-running.md](member-with-hung-disk-counts-as-running.md) | A member whose disk hangs counts as running, and the others stop or cannot start |
 | [message-lost-before-local-reset.md](message-lost-before-local-reset.md) | `forward` lost the message before a local reset |
 | [migration-after-missed-placement.md](migration-after-missed-placement.md) | A migration right after a placement stranded the VM |
 | [missed-end-of-a-domain.md](missed-end-of-a-domain.md) | A domain's end was missed right after its start, or during a migration |
 | [move-without-grants.md](move-without-grants.md) | A move was unprovable after a restart of every node |
+| [moved-passthrough-sessions-uncounted.md](moved-passthrough-sessions-uncounted.md) | After an upgrade in place, moved `passthrough` sessions counted for no backend |
+| [moved-session-recovered-again.md](moved-session-recovered-again.md) | A session that had moved was recovered a second time, also after its deletion |
+| [nat-reset-loses-sessions-behind-one-link.md](nat-reset-loses-sessions-behind-one-link.md) | A NAT's reset lost a third of the sessions behind one link |
 | [new-bridge-floods-session-bytes.md](new-bridge-floods-session-bytes.md) | A bridge that no agent had seen flooded session bytes |
+| [new-tenant-lists-former-session.md](new-tenant-lists-former-session.md) | A new tenant listed a session of the deleted tenant of that name |
 | [offer-key-in-xml.md](offer-key-in-xml.md) | A host that has read a domain's XML can take its packets |
+| [offer-omits-a-moved-sessions-address.md](offer-omits-a-moved-sessions-address.md) | A domain that arrives while the agent is down floods the bytes of a session from a former range |
 | [offline-during-ca-replacement.md](offline-during-ca-replacement.md) | A client that was offline during a CA replacement accepted no verdict |
 | [old-definition-and-agent-outage.md](old-definition-and-agent-outage.md) | An old definition stranded a domain if an agent missed a cancelled migration |
 | [old-disk-repeats-deletion.md](old-disk-repeats-deletion.md) | An agent's old disk deletes a VM that has a deleted VM's ID |
 | [old-gateway-relays-for-removed-host.md](old-gateway-relays-for-removed-host.md) | A gateway of 0.1.0 relays for a removed host |
+| [old-id-token-logs-in.md](old-id-token-logs-in.md) | A disabled user logged in with an ID token that was 9 hours old |
+| [old-process-exits-during-handshake.md](old-process-exits-during-handshake.md) | A replaced process reset a client of port 443 at its exit |
+| [old-process-unlists-clients.md](old-process-unlists-clients.md) | The old process unlisted the clients that it had let into a frozen new process |
 | [one-way-cut-from-backups.md](one-way-cut-from-backups.md) | A one-way cut dropped public SYNs, or cost the backups their lists |
+| [oom-kill-of-old-process.md](oom-kill-of-old-process.md) | An OOM kill of the old process stopped the new one |
 | [operator-request-exhausts-memory.md](operator-request-exhausts-memory.md) | An operator's request could exhaust a control node's memory |
 | [operator-token-ignores-tenant.md](operator-token-ignores-tenant.md) | `token create --tenant` gave a token for the whole fleet |
 | [other-process-gets-grant.md](other-process-gets-grant.md) | A refused attachment got a grant |
 | [outage-inflates-guest-timeout.md](outage-inflates-guest-timeout.md) | An agent's outage inflated a guest's timeout |
+| [outage-saturates-the-fleets-links.md](outage-saturates-the-fleets-links.md) | After an outage of the clients' network, the fleet's links stayed saturated |
 | [paced-backlog-after-migration.md](paced-backlog-after-migration.md) | Pacing held back the backlog of a migration |
 | [partial-tenant-deletion-unavailable.md](partial-tenant-deletion-unavailable.md) | A partial tenant deletion answered `unavailable` |
 | [paused-guest-disowned.md](paused-guest-disowned.md) | The status called a paused guest missing |
 | [paused-start-keeps-id.md](paused-start-keeps-id.md) | A paused start keeps the ID of a crashed run |
 | [paused-vm-without-coverage.md](paused-vm-without-coverage.md) | A paused VM counted as covered although its host was unheard |
+| [peer-process-counts-as-replacement.md](peer-process-counts-as-replacement.md) | A client took the other process of an upgrade in place for its gateway's replacement |
 | [placement-keeps-old-signature.md](placement-keeps-old-signature.md) | A restored store refused the placements of a replaced signer |
+| [pool-cancel-request-is-lost.md](pool-cancel-request-is-lost.md) | With pgx over `DialContext`, a canceled statement ran on and committed |
 | [port-uses-lost-with-gateways.md](port-uses-lost-with-gateways.md) | A public port lost its quarantine if no gateway process outlived a restore |
 | [post-copy-with-a-used-offer.md](post-copy-with-a-used-offer.md) | A post-copy migration stalled until its end if the source had not replaced the offer |
+| [prepare-names-exited-successor.md](prepare-names-exited-successor.md) | Two SIGTERMs within 100 ms lost a third of a gateway's sessions |
 | [probe-after-snapshot-revert.md](probe-after-snapshot-revert.md) | A reverted guest read a probe's zero byte, and its session hung |
 | [probe-matches-a-cookie.md](probe-matches-a-cookie.md) | A probe after a guest's FIN opened another socket |
 | [probe-shifts-cookie-stream.md](probe-shifts-cookie-stream.md) | A tail loss probe removed the first byte of a request |
@@ -172,8 +223,11 @@
 | [published-losing-side.md](published-losing-side.md) | Published clients hung when their gateway lost a partition |
 | [published-small-writes-stall.md](published-small-writes-stall.md) | A published client's small writes stalled after a migration |
 | [published-upload-lost-after-close.md](published-upload-lost-after-close.md) | A published client's upload was discarded after its close |
+| [qemu-loses-guest-writes.md](qemu-loses-guest-writes.md) | QEMU corrupted the test guest's memory in a live migration |
+| [queries-fill-a-proxy.md](queries-fill-a-proxy.md) | One idle session's queries filled a proxy |
 | [quorum-ends-before-the-verdict.md](quorum-ends-before-the-verdict.md) | The promises' check expected a verdict from a quorum that had ended |
 | [ramp-up-on-saturated-cores.md](ramp-up-on-saturated-cores.md) | A workload's ramp-up did not end in time on saturated cores |
+| [reattachment-waits-for-upgrade-in-place.md](reattachment-waits-for-upgrade-in-place.md) | A client that loses its connection during an upgrade in place stalls for 2 s or more |
 | [reboot-check-treated-as-mutation.md](reboot-check-treated-as-mutation.md) | A lost broker ended `host wait-reboot-safe` |
 | [reboot-safe-without-libvirt.md](reboot-safe-without-libvirt.md) | A host with a running domain was "safe to reboot" |
 | [reboot-waits-for-suspended-vm.md](reboot-waits-for-suspended-vm.md) | `wait-reboot-safe` waited for a suspended VM that had left |
@@ -185,8 +239,11 @@
 | [refusals-outlast-overload.md](refusals-outlast-overload.md) | Refusals could outlast an overload without end |
 | [refused-connect-left-linger.md](refused-connect-left-linger.md) | A refused `connect` truncated the next command's output |
 | [refusing-backend-dropped.md](refusing-backend-dropped.md) | A published client waited for a silent backend while another one answered |
+| [reload-after-host-stop.md](reload-after-host-stop.md) | A reload failed, and blamed the firewall, if a host had just stopped |
+| [reload-loads-expired-certificate.md](reload-loads-expired-certificate.md) | A reload served a certificate that the running process had refused |
 | [removal-exceeds-one-transaction.md](removal-exceeds-one-transaction.md) | A gateway that had restarted often could not be revoked |
 | [removal-of-a-migration-source.md](removal-of-a-migration-source.md) | A plain removal revoked the owner of a paused VM |
+| [removal-of-former-control-loses-migrations.md](removal-of-former-control-loses-migrations.md) | After a restore on new control nodes, the removal of the old ones leaves migrated VMs unreachable |
 | [removal-takes-the-majority.md](removal-takes-the-majority.md) | A forced removal took the store's majority away |
 | [removed-control-node-stays-in-use.md](removed-control-node-stays-in-use.md) | A removed control node of an external etcd stayed in use |
 | [removed-node-still-writes.md](removed-node-still-writes.md) | A removed gateway registered again |
@@ -201,10 +258,16 @@
 | [replaced-file-changes-owner.md](replaced-file-changes-owner.md) | A replaced file changed its owner |
 | [replaced-ingress-range.md](replaced-ingress-range.md) | A replaced ingress range ended sessions, and put their bytes on the bridge |
 | [replaced-member-has-no-gateways.md](replaced-member-has-no-gateways.md) | A member at a new address heard no gateway |
+| [replaced-process-admits-after-drain.md](replaced-process-admits-after-drain.md) | A replaced process started sessions after a drain had returned |
 | [reserved-port-held-by-a-fork.md](reserved-port-held-by-a-fork.md) | A test's reserved port was still in use |
 | [reset-after-a-local-handshake.md](reset-after-a-local-handshake.md) | A published client on the gateway's machine was reset after its handshake (open) |
+| [reset-during-upgrade-in-place.md](reset-during-upgrade-in-place.md) | A connection reset during an upgrade in place ended sessions that the new process had |
 | [reset-from-a-middlebox.md](reset-from-a-middlebox.md) | Any RST counted as proof of a reset |
+| [resetter-without-descriptors.md](resetter-without-descriptors.md) | A backup without a free descriptor never reset a lost gateway's clients |
 | [restarted-agent-drops-queue.md](restarted-agent-drops-queue.md) | A restarted agent dropped the frames that a guest had queued |
+| [restarted-witnesses-delay-a-reset.md](restarted-witnesses-delay-a-reset.md) | Restarted witnesses delayed a reset by a second each |
+| [restore-applies-old-suspensions-and-drains.md](restore-applies-old-suspensions-and-drains.md) | A restore or an old disk ends sessions by a suspension or drain that was undone since |
+| [restore-blocks-failover-in-newer-overlay.md](restore-blocks-failover-in-newer-overlay.md) | After a restore, sessions in an overlay that the backup lacks cannot fail over or move |
 | [restore-ends-first-run.md](restore-ends-first-run.md) | A restore ended the first run of a domain that had migrated |
 | [restore-ends-idle-arrival.md](restore-ends-idle-arrival.md) | A restore can end the run of an unfinished migration |
 | [restore-ignores-runs-of-idle-domain.md](restore-ignores-runs-of-idle-domain.md) | A restore ignored the later runs of a domain that was shut off since the upgrade |
@@ -219,21 +282,32 @@
 | [restore-returns-domain-to-former-tenant.md](restore-returns-domain-to-former-tenant.md) | A restore gave a domain to its former tenant |
 | [restore-skips-ingress-quarantine.md](restore-skips-ingress-quarantine.md) | A restore skipped an ingress address's quarantine |
 | [resume-on-deleted-vms-device.md](resume-on-deleted-vms-device.md) | Resume refused the device of a deleted VM |
+| [resumed-witness-delays-a-reset.md](resumed-witness-delays-a-reset.md) | A witness that resumed after a freeze delayed a killed gateway's resets |
 | [resumed-witness-delays-reset.md](resumed-witness-delays-reset.md) | One witness's freeze delayed resets beyond 5 s |
 | [retired-ca-stays-trusted.md](retired-ca-stays-trusted.md) | Nodes of a retired CA stayed trusted |
 | [retirement-revokes-unreachable-gateway.md](retirement-revokes-unreachable-gateway.md) | `ca retire` revokes a renewed gateway that is cut off |
 | [reused-tap-device.md](reused-tap-device.md) | Sessions reached the next VM on a reused TAP device |
+| [revocation-misses-descendants-of-former-address.md](revocation-misses-descendants-of-former-address.md) | `user revoke` deletes a login under a former address, but not the tokens that it created |
+| [revocation-succeeds-unconfirmed.md](revocation-succeeds-unconfirmed.md) | A revocation reported success while a gateway kept the sessions |
 | [revoked-offer-needs-source.md](revoked-offer-needs-source.md) | The revocation of an offer broke `virsh migrate --xml` without the source's agent |
+| [rollback-splices-a-stream.md](rollback-splices-a-stream.md) | After a rollback with `withdraw`, a session delivers a spliced stream and exits with 0 |
 | [saturated-link-stalls.md](saturated-link-stalls.md) | Stalls on a saturated or lossy gateway link |
+| [search-timeout-loses-moved-sessions.md](search-timeout-loses-moved-sessions.md) | Moved sessions were lost at a round trip of 300 ms |
 | [second-client-timeout.md](second-client-timeout.md) | A guest that only wrote waited for a second client timeout |
 | [second-descriptor-on-api-connection.md](second-descriptor-on-api-connection.md) | A second attachment on one API connection got the first VM's device |
 | [second-interface-gets-packets.md](second-interface-gets-packets.md) | A guest's second interface got a session's packets |
 | [second-loss-delays-resets.md](second-loss-delays-resets.md) | Resets took 5.7 s if the first backup failed too |
 | [second-pause-in-a-repair.md](second-pause-in-a-repair.md) | A second pause broke the repair of a BBR guest |
 | [second-signal-skips-close-records.md](second-signal-skips-close-records.md) | A gateway's second signal wrote no close records |
+| [session-deletion-leaves-no-record.md](session-deletion-leaves-no-record.md) | `session delete` missed a moving session, and acted before its audit record |
+| [session-limit-serializes-accepts.md](session-limit-serializes-accepts.md) | With a session limit, a public port admitted one client for each round trip |
+| [session-stays-on-paused-backend.md](session-stays-on-paused-backend.md) | A connecting session never left a paused backend |
 | [short-log-drops-writes.md](short-log-drops-writes.md) | A single member with a damaged log dropped every write |
+| [short-suspension-keeps-sessions.md](short-suspension-keeps-sessions.md) | `--suspend` followed by `--resume` left the sessions open |
 | [sighup-ends-daemon.md](sighup-ends-daemon.md) | SIGHUP ended a daemon for good |
 | [signal-false-eof.md](signal-false-eof.md) | A signal to a job ended its truncated upload with EOF |
+| [sleep-truncates-closed-reply.md](sleep-truncates-closed-reply.md) | A sleep of about six minutes truncated a reply whose server had closed |
+| [sleeping-client-misses-ca-replacement.md](sleeping-client-misses-ca-replacement.md) | A session whose client sleeps through a replacement of the CA never reattaches |
 | [slow-disk-stalls-migration.md](slow-disk-stalls-migration.md) | A slow disk stalled a libvirt migration |
 | [slow-guest-outlasts-tickles.md](slow-guest-outlasts-tickles.md) | A slow guest outlasted its tickles |
 | [soak-stall-and-growth.md](soak-stall-and-growth.md) | A soak had a stall, a late compaction and rising memory |
@@ -241,16 +315,33 @@
 | [ssh-alias-with-suffix.md](ssh-alias-with-suffix.md) | An alias named VM.ovgate ignored its HostName |
 | [ssh-block-changes-other-hosts.md](ssh-block-changes-other-hosts.md) | `config-ssh` changed the settings of other hosts |
 | [ssh-block-in-libraries.md](ssh-block-in-libraries.md) | The ssh block sent every host of Net::SSH through ovgate |
+| [ssh-block-not-first.md](ssh-block-not-first.md) | Plain `ssh` reached the previous tenant after a rerun of `config-ssh` |
 | [ssh-block-overrides-proxy.md](ssh-block-overrides-proxy.md) | The ssh block ran a command in another tenant's VM |
+| [ssh-control-command-misses-master.md](ssh-control-command-misses-master.md) | `ovgate ssh -S PATH -O exit VM` left the tunnel of `USER@VM` running |
+| [ssh-control-path-on-command-line.md](ssh-control-path-on-command-line.md) | Plain `ssh` shared a connection across tenants with `--share-connections` or `-o ControlPath` |
+| [ssh-control-persist-hides-errors.md](ssh-control-persist-hides-errors.md) | With `ControlPersist`, ssh printed none of ovgate's errors |
+| [ssh-failover-flag-ignored.md](ssh-failover-flag-ignored.md) | `ovgate --failover ssh` used a shared connection without failover |
 | [ssh-host-name-shares-connection.md](ssh-host-name-shares-connection.md) | Two VMs with one `HostName` shared an ssh connection |
+| [ssh-later-proxy-fails-every-vm.md](ssh-later-proxy-fails-every-vm.md) | A proxy below the blocks of `config-ssh` failed ssh to every VM |
+| [ssh-login-keeps-master-of-last-release.md](ssh-login-keeps-master-of-last-release.md) | After an upgrade from 0.2.0, a login left plain `ssh` in the previous tenant |
+| [ssh-master-gets-terminal-signals.md](ssh-master-gets-terminal-signals.md) | Ctrl-C in one terminal ended the ssh shells of the others |
+| [ssh-name-loses-case.md](ssh-name-loses-case.md) | With a control node of 19bcf43, `ssh DB.ovgate` reached the VM `db` |
+| [ssh-no-sharing-after-config-ssh.md](ssh-no-sharing-after-config-ssh.md) | After `config-ssh`, `ovgate ssh` shared no connection |
+| [ssh-sharing-flag-fails-scripts.md](ssh-sharing-flag-fails-scripts.md) | `config-ssh --share-connections` failed, and left the previous tenant's blocks |
+| [ssh-socket-flag-shares-tenants.md](ssh-socket-flag-shares-tenants.md) | `ovgate ssh -S PATH` shared a connection across tenants |
+| [ssh-wrapper-outlives-signal.md](ssh-wrapper-outlives-signal.md) | A killed `ovgate ssh` left its session open |
 | [stale-entry-drops-syns.md](stale-entry-drops-syns.md) | A stale half-closed entry dropped every SYN on its port |
+| [stale-revocation-resets-published-sessions.md](stale-revocation-resets-published-sessions.md) | An old suspension resets published sessions at an upgrade of the control nodes, or at a second restore |
 | [stall-after-two-agent-restarts.md](stall-after-two-agent-restarts.md) | Sessions stalled once after two restarts of an agent |
+| [stampede-saturates-the-brokers-links.md](stampede-saturates-the-brokers-links.md) | A stampede on the brokers' links did not recede |
 | [status-omits-removed-hosts-vms.md](status-omits-removed-hosts-vms.md) | `ovgate status` omitted a removed host's VMs |
+| [stopped-connect-ends-upload.md](stopped-connect-ends-upload.md) | Ctrl-Z made `connect --half-close-timeout` end a truncated upload with EOF |
 | [store-connections.md](store-connections.md) | The store stayed down after an outage between its members |
 | [store-requests-to-revoked-key.md](store-requests-to-revoked-key.md) | etcd still sent requests to a revoked key |
 | [store-tls.md](store-tls.md) | The store's TLS ignored revocations and read half-written files |
 | [store-uses-proxy.md](store-uses-proxy.md) | The store dialed its members through HTTPS_PROXY |
 | [success-after-lost-abort.md](success-after-lost-abort.md) | A client got success minutes after its guest's lost abort |
+| [suspended-guest-misses-its-reset.md](suspended-guest-misses-its-reset.md) | A suspended guest is not reset at its resume after a gateway's crash |
 | [takeover-behind-connection-tracking.md](takeover-behind-connection-tracking.md) | Strict connection tracking prevented the resets of published clients |
 | [tenant-limits-weakened.md](tenant-limits-weakened.md) | The fix for a full store refused requests within the documented limits |
 | [test-session-lacks-its-client.md](test-session-lacks-its-client.md) | A test's session lacked its client |
@@ -259,15 +350,26 @@
 | [token-vm-in-another-case.md](token-vm-in-another-case.md) | A token for the VM `WEB` could not reach `web` |
 | [tombstone-tickles-dropped.md](tombstone-tickles-dropped.md) | A guest's firewall dropped a tombstone's tickles |
 | [traffic-test-counts-connecting-session.md](traffic-test-counts-connecting-session.md) | A test of the load generator failed on a busy machine |
+| [transfer-ignored-zones.md](transfer-ignored-zones.md) | A transfer moved sessions out of their VM's zone |
+| [transfer-restarted-host-timeout.md](transfer-restarted-host-timeout.md) | Each transfer restarted the host timeout of a paused VM's session |
 | [udp-segment-refused.md](udp-segment-refused.md) | Messages were dropped where Linux refuses UDP_SEGMENT |
 | [unanswered-sessions-throttle-a-vm.md](unanswered-sessions-throttle-a-vm.md) | Unanswered sessions throttled a VM's other downloads |
+| [unknown-field-gives-unlimited-token.md](unknown-field-gives-unlimited-token.md) | `CreateToken` with the JSON field `allow` returned a token without limits |
 | [unreachable-public-address.md](unreachable-public-address.md) | A gateway without its public link, address or routes stayed in the DNS answers |
+| [unread-ticket-resets-upload.md](unread-ticket-resets-upload.md) | With `terminate` and TLS 1.3, a client that sent and closed without a read lost its request |
 | [unrepaired-tap-filters.md](unrepaired-tap-filters.md) | A replugged interface or a deleted qdisc was not repaired |
 | [unseen-migration-loses-connections.md](unseen-migration-loses-connections.md) | A migration during an agent's restart lost the list of connections |
 | [unused-spare-grant-lost.md](unused-spare-grant-lost.md) | A domain that moved on before its spare grant was used became unreachable |
 | [unverified-replica-wins-a-tie.md](unverified-replica-wins-a-tie.md) | An old member's damaged replica replaced two verified ones |
+| [upgrade-drops-backup-lists.md](upgrade-drops-backup-lists.md) | An upgrade in place of the backups left a lost gateway's clients without a reset |
+| [upgrade-from-another-pid-namespace.md](upgrade-from-another-pid-namespace.md) | After an upgrade from another PID namespace, a frozen process's clients were never reset |
 | [upload-after-guest-half-close.md](upload-after-guest-half-close.md) | An upload after the guest's half-close was lost behind its firewall |
+| [upload-waits-for-its-retransmission-timer.md](upload-waits-for-its-retransmission-timer.md) | After a short outage, an upload waited seconds for the client's retransmission timer |
+| [user-revocation-crosses-tenants.md](user-revocation-crosses-tenants.md) | A tenant's `user revoke` ended an operator's sessions in other tenants |
+| [user-revocation-misses-address.md](user-revocation-misses-address.md) | `user revoke ADDRESS` left a login of that address |
+| [user-revocation-misses-sessions.md](user-revocation-misses-sessions.md) | `user revoke` missed sessions whose tokens the store no longer had |
 | [uuid-in-upper-case.md](uuid-in-upper-case.md) | A domain whose UUID was imported in upper case was not attached |
+| [verdict-before-first-claim.md](verdict-before-first-claim.md) | A guest was reset although the successor had its session |
 | [void-grant-strands-guest.md](void-grant-strands-guest.md) | A guest ran on a host whose grant was void |
 | [waiting-clients-take-capacity.md](waiting-clients-take-capacity.md) | The clients of a filtered backend took all of a gateway's sessions |
 | [watch-reads-damaged-record.md](watch-reads-damaged-record.md) | A watch that was behind returned a damaged record |

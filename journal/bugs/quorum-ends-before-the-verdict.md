@@ -25,4 +25,6 @@ P3 requires a quorum that runs. The check took one that had run for exactly 3 s 
 
 **The client.** Those clients should not have needed the verdict, since their gateway's process was killed. That was [a bug of its own](resumed-witness-delays-a-reset.md).
 
+**The change excused too much.** A later review of the changed tests pointed out that it moved the deadline of exactly those clients, which need one witness and no quorum. The check now counts their 5 s from the kill if they reach a witness, keeps the 3.5 s only for losses that need a verdict, and prints each deadline that waits for a quorum. An independent reading confirmed that it is stricter.
+
 **Test.** The same test.
