@@ -40,5 +40,5 @@ Twelve parallel loops, half with each of two tenants' tokens, ran 72 commands wi
 - A master that an earlier version has started keeps its socket until it ends. `login` and `logout` still [remove those of `--share-connections`](bugs/ssh-login-keeps-master-of-last-release.md).
 - A `ProxyCommand` without `--ssh-host` is not checked. `connect` may also run in a `Match exec` or `LocalCommand`, where `ssh -G` would recurse or the check would be wrong.
 - The proxy recognizes the client by the name `ssh` of its executable.
-- With `ssh -J VM.ovgate other`, the connection to `other` is the user's own, and ssh shares it as configured.
+- The rule also covers [an ssh whose proxy is that ssh](bugs/ssh-jump-shares-tenants.md), unless the proxy is an `ovgate ssh` that uses an open master, and so runs no `connect`.
 - The code that reads the parent's arguments on macOS compiles, and has not run.

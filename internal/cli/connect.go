@@ -124,11 +124,11 @@ func (app *application) runConnect(ctx context.Context, target client.Target, ha
 			}
 		}
 	}
+	defer proxy.endSession()
 	if err := proxy.beginSession(app.getSSHScope(config, target.Name), signals); err != nil {
 		conn.Abort()
 		return err
 	}
-	defer proxy.endSession()
 	result := make(chan error, 1)
 	go func() { result <- local.Relay(conn) }()
 	select {

@@ -18,11 +18,11 @@ type sshProxy struct {
 	client  sshconfig.Client
 	streams Streams
 	// getSettings waits for a query that runs during the dial.
-	getSettings func() (sshconfig.ClientSettings, error)
+	getSettings func() ([]sshconfig.ClientSettings, error)
 	// isStderrDiscarded is the case with ControlPersist.
 	isStderrDiscarded bool
 	isSessionOpen     atomic.Bool
-	reservation       sshconfig.Reservation
+	reservations      []sshconfig.Reservation
 }
 
 // newSSHProxy returns nil unless an OpenSSH client has started this process.
@@ -78,37 +78,53 @@ func (proxy *sshProxy) reportFailure(err error) error {
 	return err
 }
 
-// beginSession keeps the client from sharing its connection with commands outside scope. It precedes the first byte
-// to the client, which starts a master connection and goes to the background only after its authentication.
+// beginSession keeps each ssh that uses the session from sharing its connection with commands outside scope.
+// It precedes the first byte to the client, which starts a master connection and goes to the background only after its authentication.
 // The end of the client is then sent to signals as SIGHUP.
 func (proxy *sshProxy) beginSession(scope sshconfig.Scope, signals chan<- os.Signal) error {
 	if proxy == nil {
 		return nil
 	}
-	settings, err := proxy.getSettings()
-	switch {
-	case err != nil:
+	chain, err := proxy.getSettings()
+	if err != nil {
 		return newFailure(codeLocal, "check the ssh configuration", "%v", err)
-	case settings.MasterPath == "" || scope.HasSocket(settings.MasterPath):
-	case !settings.IsMasterOptional:
-		return newFailure(codeInvalidConfig, "use 'ovgate ssh', or ControlMaster auto",
-			"ssh would start a master connection at ControlPath %s, which commands for another tenant could use", settings.MasterPath)
-	default:
-		if proxy.reservation, err = sshconfig.ReserveControlPath(settings.MasterPath); err != nil {
-			return newFailure(codeLocal, "use 'ovgate ssh', or add -S none", "%v", err)
+	}
+	for _, settings := range chain {
+		if err := proxy.preventSharing(scope, settings); err != nil {
+			return err
 		}
 	}
 	// The connection may serve other terminals, or outlive the command that started it.
 	detachFromTerminal(signals)
-	if settings.RunsInBackground && hasProducer(os.Stderr) {
+	if chain[0].RunsInBackground && hasProducer(os.Stderr) {
 		discardStderr() // The caller of ssh waits for the end of that pipe, which ssh itself closes.
 	}
 	proxy.isSessionOpen.Store(true)
 	return nil
 }
 
+// preventSharing lets the ssh with settings start a master connection only at a socket of scope.
+func (proxy *sshProxy) preventSharing(scope sshconfig.Scope, settings sshconfig.ClientSettings) error {
+	if settings.MasterPath == "" || scope.HasSocket(settings.MasterPath) {
+		return nil
+	}
+	if !settings.IsMasterOptional {
+		return newFailure(codeInvalidConfig, "use 'ovgate ssh', or ControlMaster auto",
+			"ssh would start a master connection at ControlPath %s, which commands for another tenant could use", settings.MasterPath)
+	}
+	reservation, err := sshconfig.ReserveControlPath(settings.MasterPath)
+	if err != nil {
+		return newFailure(codeLocal, "use 'ovgate ssh', or add -S none", "%v", err)
+	}
+	proxy.reservations = append(proxy.reservations, reservation)
+	return nil
+}
+
 func (proxy *sshProxy) endSession() {
-	if proxy != nil {
-		proxy.reservation.Release()
+	if proxy == nil {
+		return
+	}
+	for _, reservation := range proxy.reservations {
+		reservation.Release()
 	}
 }

@@ -198,3 +198,18 @@ func TestSSHProxyEndsWithAnInterruptedClient(t *testing.T) {
 	check(t, syscall.Kill(-job.Process.Pid, syscall.SIGINT))
 	user.waitForSessionCount(0)
 }
+
+func TestSSHSharesNoConnectionThatRunsThroughAVM(t *testing.T) {
+	user := newSSHUser(t, true)
+	newCommand := func(options ...string) *exec.Cmd {
+		return user.cluster.NewCommand("ssh", slices.Concat([]string{"-F", user.configPath}, options, []string{"127.0.0.1", "echo $SSH_CONNECTION"})...)
+	}
+	for _, proxy := range []string{"-JBox.ovgate", "-oProxyCommand=sh -c 'ssh -F " + user.configPath + " -W %h:%p Box.ovgate; true'"} {
+		t.Cleanup(func() { _ = newCommand(proxy, "-O", "exit").Run() }) // It fails unless a master has started.
+		if first, second := runProgram(t, newCommand(proxy)), runProgram(t, newCommand(proxy)); first == second {
+			t.Fatalf("two commands with %s used the connection %q, expected one for each", proxy, first)
+		}
+		_, err := harness.Run(newCommand(proxy, "-oControlMaster=yes", "-oControlPersist=no"))
+		expectFailure(t, err, "invalid_config: ssh would start a master connection")
+	}
+}

@@ -20,8 +20,11 @@ type process struct {
 type Client struct{ process }
 
 // FindClient returns the nearest ancestor that runs ssh. A script may be between the two.
-func FindClient() (client Client, isFound bool) {
-	for id := os.Getppid(); id > 0; {
+func FindClient() (client Client, isFound bool) { return findClientFrom(os.Getppid()) }
+
+// findClientFrom starts its search at the process id.
+func findClientFrom(id int) (client Client, isFound bool) {
+	for id > 0 {
 		ancestor, err := readProcess(id)
 		if err != nil {
 			break // The process belongs to another user, or has exited.
@@ -60,10 +63,36 @@ type ClientSettings struct {
 	IsMasterOptional bool
 	// RunsInBackground means the flag -f.
 	RunsInBackground bool
+	hasProxy         bool
 }
 
-// QuerySettings evaluates the client's command line and configuration.
-func (client Client) QuerySettings() (ClientSettings, error) {
+// QuerySettings returns the settings of the client, and then those of each further ssh whose connection may run
+// through it, as with ProxyJump, and that has yet to start a master connection.
+func (client Client) QuerySettings() ([]ClientSettings, error) {
+	settings, err := client.queryOwnSettings()
+	chain := []ClientSettings{settings}
+	for err == nil {
+		outer, isFound := findClientFrom(client.parentID)
+		// A master in the background has erased its arguments. The first argument -G marks our own query, which runs a "Match exec".
+		if !isFound || len(outer.arguments) == 0 || outer.arguments[0] == "" || outer.arguments[0] == "-G" {
+			break
+		}
+		client = outer
+		// An ssh that runs its LocalCommand has its socket already.
+		if settings, err = outer.queryOwnSettings(); settings.hasProxy && !isSocket(settings.MasterPath) {
+			chain = append(chain, settings)
+		}
+	}
+	return chain, err
+}
+
+func isSocket(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.Mode().Type() == os.ModeSocket
+}
+
+// queryOwnSettings evaluates the client's command line and configuration.
+func (client Client) queryOwnSettings() (ClientSettings, error) {
 	settings, err := queryProgramSettings(client.executable, client.arguments)
 	if err != nil {
 		return ClientSettings{}, fmt.Errorf("read the ControlPath with %s -G: %w", client.executable, err)
@@ -72,7 +101,10 @@ func (client Client) QuerySettings() (ClientSettings, error) {
 	if mode == "false" || path == "none" {
 		path = ""
 	}
-	return ClientSettings{MasterPath: path, IsMasterOptional: mode == "auto" || mode == "autoask", RunsInBackground: settings["forkafterauthentication"] == "yes"}, nil
+	return ClientSettings{
+		MasterPath: path, IsMasterOptional: mode == "auto" || mode == "autoask", RunsInBackground: settings["forkafterauthentication"] == "yes",
+		hasProxy: settings["proxyjump"] != "" || settings["proxycommand"] != "",
+	}, nil
 }
 
 // FormatDisconnect returns the bytes with which a server refuses a client before the key exchange
