@@ -56,3 +56,12 @@ func TestWindowStepsNeedABlockedGuestAndMemory(t *testing.T) {
 		}
 	}
 }
+
+// Each step would restart the server's TCP_USER_TIMEOUT.
+func TestPublishedSessionGetsNoWindowSteps(t *testing.T) {
+	x := openTransfer(newLimits(1 << 30).GetAccount("tenant"))
+	x.WaitForGuest(x.now)
+	if wait := x.blockGuest(time.Minute); wait < time.Minute-time.Second || x.state != Open {
+		t.Errorf("the guest waited %s in state %s, expected no progress in state Open", wait, stateNames[x.state])
+	}
+}
