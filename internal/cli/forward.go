@@ -108,6 +108,10 @@ func (app *application) runForward(ctx context.Context, mappings []portMapping) 
 	var running sync.WaitGroup
 	// After a failure, a change of the token repeats the request.
 	running.Go(func() { _ = scope.identifyToken(ctx, dialer, config.Token) })
+	slots := relay.NewSessionSlots(len(forwarders))
+	for _, forwarder := range forwarders {
+		forwarder.Slots = slots
+	}
 	for listener, forwarder := range forwarders {
 		running.Go(func() { forwarder.Serve(ctx, listener) })
 	}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"sync/atomic"
 	"syscall"
@@ -15,6 +16,12 @@ import (
 )
 
 const errAddressInUse = unix.EADDRINUSE
+
+func getDescriptorLimit() int {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for an invalid argument.
+	return int(min(limit.Cur, math.MaxInt32))
+}
 
 // controlDescriptor calls operation with the descriptor of raw.
 func controlDescriptor(raw syscall.RawConn, operation func(descriptor int) error) error {

@@ -13,6 +13,9 @@ const (
 	errAddressInUse       = syscall.Errno(10048)
 )
 
+// getDescriptorLimit returns the fixed limit of a process's handles.
+func getDescriptorLimit() int { return 1 << 24 }
+
 // inlineUrgentData keeps a byte that the peer sends with MSG_OOB in the stream, where a read would skip it.
 func inlineUrgentData(raw syscall.RawConn) error {
 	var optionErr error

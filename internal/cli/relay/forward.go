@@ -28,6 +28,8 @@ type Forwarder struct {
 	// ClientTimeout is the time without progress after which the bytes before a local reset are discarded.
 	ClientTimeout time.Duration
 	ReportError   func(error)
+	// Slots are shared by all Forwarders of the process.
+	Slots SessionSlots
 
 	abortedCount atomic.Int64
 }
@@ -48,7 +50,11 @@ func (forwarder *Forwarder) Serve(ctx context.Context, listener *net.TCPListener
 			continue
 		}
 		forwarder.waitUntilBelowLimit(ctx)
+		hasSlot := forwarder.Slots.acquireSlot(ctx, forwarder.ReportError)
 		sessions.Go(func() {
+			if hasSlot {
+				defer forwarder.Slots.releaseSlot()
+			}
 			// A local program that resets its own connection needs no message.
 			if err := forwarder.forwardConnection(ctx, socket); client.GetCode(err) != "" {
 				forwarder.ReportError(err)

@@ -25,13 +25,17 @@ type attempt struct {
 }
 
 func startForwarder(t *testing.T, clientTimeout time.Duration) (*Forwarder, pausedVM) {
+	return startForwarderWithSlots(t, clientTimeout, make(SessionSlots, 2*maxAbortedSessions))
+}
+
+func startForwarderWithSlots(t *testing.T, clientTimeout time.Duration, slots SessionSlots) (*Forwarder, pausedVM) {
 	t.Parallel()
 	listeners, err := ListenLoopback(t.Context(), 0)
 	if err != nil {
 		t.Fatal(err)
 	}
 	vm := pausedVM{listeners[0].Addr().String(), make(chan attempt, 2*maxAbortedSessions), make(chan error, 2*maxAbortedSessions)}
-	forwarder := &Forwarder{ClientTimeout: clientTimeout, ReportError: func(err error) { vm.messages <- err }}
+	forwarder := &Forwarder{ClientTimeout: clientTimeout, Slots: slots, ReportError: func(err error) { vm.messages <- err }}
 	forwarder.OpenSession = func(ctx context.Context) (*client.Conn, error) {
 		ctx, refuse := context.WithCancel(ctx)
 		vm.attempts <- attempt{ctx, refuse}
@@ -114,5 +118,26 @@ func TestAbortedSessionsAreBounded(t *testing.T) {
 		}
 	}
 	aborted[0].refuse()
+	receiveValue(t, vm.attempts, "session for the waiting connection")
+}
+
+func TestNewSessionsLeaveDescriptorsForRecovery(t *testing.T) {
+	const descriptorLimit, listenerCount, expectedCount = 80, 2, 6
+	_, vm := startForwarderWithSlots(t, time.Hour, make(SessionSlots, countSessionSlots(descriptorLimit, listenerCount)))
+	var last attempt
+	for range expectedCount {
+		vm.dial(t)
+		last = receiveValue(t, vm.attempts, "session")
+	}
+	vm.dial(t)
+	select {
+	case <-vm.attempts:
+		t.Fatalf("more than %d sessions were opened", expectedCount)
+	case err := <-vm.messages:
+		if client.GetCode(err) != client.CodeResourceExhausted {
+			t.Errorf("the message is %v, expected resource_exhausted", err)
+		}
+	}
+	last.refuse()
 	receiveValue(t, vm.attempts, "session for the waiting connection")
 }
