@@ -345,7 +345,8 @@ func (s *relay) thawLegs() {
 // leaveGateway follows the commit.
 func (s *relay) leaveGateway() {
 	loop, t, h := s.loop, s.transit, s.holding
-	s.summary, t.attachCounter = s.buildSummary(), s.machine.GetAttachCounter()
+	s.RecordSummary()
+	t.attachCounter = s.machine.GetAttachCounter()
 	if t.local != nil {
 		t.client.Close() // The socket is the successor's.
 	}

@@ -24,12 +24,16 @@ func (s *relay) startMetering(isNew bool) {
 }
 
 // meterUsage runs at each visit of the session's timer, and at its end. So the data path counts nothing.
+// The session's time ends with its summary, although it may still wait for its client or for its successor.
 func (s *relay) meterUsage() {
 	meter, toGuest, toClient := &s.meter, s.machine.ToGuest.ByteCount, s.machine.ToClient.ByteCount
 	switch {
 	case s.request.Account == nil:
 	case meter.countedUntil != 0:
 		elapsed := (s.loop.now - meter.countedUntil).Truncate(time.Millisecond)
+		if s.machine.State() >= session.ClientClosing {
+			elapsed = 0
+		}
 		s.request.Account.AddUsage(uint64(elapsed.Milliseconds()), toGuest-meter.bytesToGuest, toClient-meter.bytesToClient)
 		*meter = usageMeter{meter.countedUntil + elapsed, toGuest, toClient}
 	case s.isOwned() && s.machine.State() == session.Open:
