@@ -21,6 +21,7 @@ func (server *Server) CreateService(ctx context.Context, request *ovgatev1.Creat
 // ListServices implements AdminService.
 func (server *Server) ListServices(ctx context.Context, request *ovgatev1.ListServicesRequest) (*ovgatev1.ListServicesResponse, error) {
 	response := &ovgatev1.ListServicesResponse{}
+	unservedReasons := map[*ovgatev1.Service]string{}
 	err := server.readTenant(ctx, request.Tenant, func(state *directory.State, tenant string) {
 		gateways, fence := server.listPublicGateways(state), state.CheckFence(connect.CodeUnavailable)
 		for _, service := range state.Services {
@@ -28,16 +29,25 @@ func (server *Server) ListServices(ctx context.Context, request *ovgatev1.ListSe
 				continue
 			}
 			if reason := explainUnservedPort(service.Publication, gateways, fence); reason != "" || !request.Unserved {
-				described := getCaller(ctx).DescribeService(service)
-				described.UnservedReason = reason
-				response.Services = append(response.Services, described)
+				response.Services, unservedReasons[service] = append(response.Services, service), reason
 			}
 		}
 	})
 	if err == nil {
 		response.Services, response.NextPageToken, err = selectPage(request, response.Services, getPageKey)
 	}
-	return response, err
+	if err != nil {
+		return nil, err
+	}
+	// Each backend is matched against the caller's rules, so this follows the paging and holds no lock. A stored service is immutable.
+	for index, service := range response.Services {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		response.Services[index] = getCaller(ctx).DescribeService(service)
+		response.Services[index].UnservedReason = unservedReasons[service]
+	}
+	return response, nil
 }
 
 // UpdateServiceBackends implements AdminService.

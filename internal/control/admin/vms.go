@@ -79,7 +79,7 @@ func (server *Server) ListVMs(ctx context.Context, request *ovgatev1.ListVMsRequ
 	var vms []*ovgatev1.StoredVM
 	err := server.readTenant(ctx, request.Tenant, func(state *directory.State, tenant string) {
 		for vm := range state.FindVMs(request.Name) {
-			if !directory.MatchesFilter(tenant, vm.Tenant) || !directory.MatchesFilter(request.Host, cmp.Or(vm.StoppedOn, vm.Location.Host)) || !caller.AllowsVM(vm.Name) {
+			if !directory.MatchesFilter(tenant, vm.Tenant) || !directory.MatchesFilter(request.Host, cmp.Or(vm.StoppedOn, vm.Location.Host)) {
 				continue
 			}
 			if !request.Misplaced || server.isMisplaced(state, vm) {
@@ -88,6 +88,8 @@ func (server *Server) ListVMs(ctx context.Context, request *ovgatev1.ListVMsRequ
 		}
 	})
 	if err == nil {
+		// The caller's rules take too long for the directory's lock.
+		vms = slices.DeleteFunc(vms, func(vm *ovgatev1.StoredVM) bool { return !caller.AllowsVM(vm.Name) })
 		vms, response.NextPageToken, err = selectPage(request, vms, getPageKey)
 	}
 	if err != nil {
