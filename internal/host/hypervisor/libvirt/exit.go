@@ -29,13 +29,18 @@ const (
 	causeMigrated
 	// causeStopped means that the guest in this process has ended. A copy may have left before.
 	causeStopped
+	// causeSaved is causeStopped after a save or a snapshot, whose iterations libvirt reports like those of a migration.
+	causeSaved
 	// causeRunEnded means that the other nodes no longer know the domain by this VM ID.
 	causeRunEnded
 )
 
 func getEventCause(detail int32) exitCause {
-	if golibvirt.DomainEventStoppedDetailType(detail) == golibvirt.DomainEventStoppedMigrated {
+	switch golibvirt.DomainEventStoppedDetailType(detail) {
+	case golibvirt.DomainEventStoppedMigrated:
 		return causeMigrated
+	case golibvirt.DomainEventStoppedSaved, golibvirt.DomainEventStoppedFromSnapshot:
+		return causeSaved
 	}
 	return causeStopped
 }
@@ -51,8 +56,10 @@ func (described description) getExitCause() exitCause {
 	switch golibvirt.DomainShutoffReason(described.reason) {
 	case golibvirt.DomainShutoffMigrated:
 		return causeMigrated
-	case golibvirt.DomainShutoffShutdown, golibvirt.DomainShutoffDestroyed, golibvirt.DomainShutoffCrashed, golibvirt.DomainShutoffSaved, golibvirt.DomainShutoffFromSnapshot:
+	case golibvirt.DomainShutoffShutdown, golibvirt.DomainShutoffDestroyed, golibvirt.DomainShutoffCrashed:
 		return causeStopped
+	case golibvirt.DomainShutoffSaved, golibvirt.DomainShutoffFromSnapshot:
+		return causeSaved
 	}
 	return causeUnknown
 }
@@ -105,7 +112,7 @@ func (ended exit) chooseAction(role placement.Role, now time.Time) exitAction {
 // mayBeLeftover reports whether the guest had stopped for a migration whose destination has not denied having it.
 // Unlike the VM's role, that needs no running agent on the destination.
 func (ended exit) mayBeLeftover() bool {
-	return ended.record.Domain.GetMigrationPhase() == ovgatev1.MigrationPhase_MIGRATION_PHASE_SWITCHOVER && !ended.isAbandoned
+	return ended.record.Domain.GetMigrationPhase() == ovgatev1.MigrationPhase_MIGRATION_PHASE_SWITCHOVER && !ended.isAbandoned && ended.cause != causeSaved
 }
 
 // mayHaveMigrated allows for the event that names the cause, which follows the exit.
@@ -128,8 +135,8 @@ func (d *domain) addUnrecordedExit(vm *ovgatev1.VMIdentity) {
 	id, _ := model.ParseVMID(vm.Id) // sendReport has validated it.
 	isKnown := d.manager.Followers.GetFollower(id) != nil || d.manager.Agent.GetEntry(id).Role != placement.RoleNone ||
 		slices.ContainsFunc(d.exits, func(ended exit) bool { return ended.vm == id })
-	if !isKnown && d.description.getExitCause() == causeStopped {
-		d.addExit(&ovgatev1.QEMURecord{Vm: vm}, causeStopped)
+	if cause := d.description.getExitCause(); !isKnown && (cause == causeStopped || cause == causeSaved) {
+		d.addExit(&ovgatev1.QEMURecord{Vm: vm}, cause)
 	}
 }
 

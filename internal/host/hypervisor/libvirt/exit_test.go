@@ -72,3 +72,22 @@ func TestLastStatusDecidesAboutADestroyedDomain(t *testing.T) {
 		}
 	}
 }
+
+// libvirt reports the iterations of a save like those of a migration, so a suspended guest's record has the switchover.
+func TestSaveOfASuspendedDomainStopsItsVM(t *testing.T) {
+	phase, _ := status{golibvirt.DomainPaused, int32(golibvirt.DomainPausedUser)}.getMigrationPhase(true)
+	for name, cause := range map[string]exitCause{
+		"saved":                      getEventCause(int32(golibvirt.DomainEventStoppedSaved)),
+		"halted by a snapshot":       getEventCause(int32(golibvirt.DomainEventStoppedFromSnapshot)),
+		"found saved":                description{status: status{golibvirt.DomainShutoff, int32(golibvirt.DomainShutoffSaved)}}.getExitCause(),
+		"found halted by a snapshot": description{status: status{golibvirt.DomainShutoff, int32(golibvirt.DomainShutoffFromSnapshot)}}.getExitCause(),
+	} {
+		ended := exit{record: &ovgatev1.QEMURecord{Domain: &ovgatev1.DomainRecord{MigrationPhase: phase}}, cause: cause}
+		if action := ended.chooseAction(placement.RoleNone, ended.time); action != actionStop {
+			t.Errorf("%s: the action is %d, expected %d", name, action, actionStop)
+		}
+		if ended.mayHaveMigrated(ended.time.Add(checkInterval)) {
+			t.Errorf("%s: the exit counts as a possible migration", name)
+		}
+	}
+}
