@@ -1,23 +1,13 @@
 package loop
 
-import (
-	"slices"
-
-	"github.com/ovgate/ovgate/internal/model"
-)
+import "github.com/ovgate/ovgate/internal/model"
 
 func (s *relay) SelectUnpausedTargets() bool {
-	present := *s.getTarget()
-	var unpaused, paused []Target
-	for _, target := range s.request.Plain.Observer.SelectTargets() {
-		if target.Location.State == model.StatePaused || target.Location.VM == present.Location.VM {
-			paused = append(paused, target)
-		} else {
-			unpaused = append(unpaused, target)
-		}
+	present, targets := *s.getTarget(), s.request.Plain.Observer.SelectTargets()
+	// A running backend that follows a paused one is unhealthy or has a silent host, so an attempt there would only delay the session.
+	if len(targets) == 0 || targets[0].Location.State == model.StatePaused || targets[0].Location.VM == present.Location.VM {
+		return false
 	}
-	if len(unpaused) > 0 {
-		s.request.Targets = slices.Concat([]Target{present}, unpaused, paused)
-	}
-	return len(unpaused) > 0
+	s.request.Targets = append([]Target{present}, targets...)
+	return true
 }

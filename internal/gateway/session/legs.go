@@ -51,7 +51,7 @@ type Owner interface {
 	CountNextTargets() int
 	// RenewTargets makes a published service's current backends the next ones, unless it has no other than the present one.
 	RenewTargets()
-	// SelectUnpausedTargets is RenewTargets with the paused backends last. It reports false, and changes nothing, if all others are paused.
+	// SelectUnpausedTargets makes the service's current backends the next ones. It reports false, and changes nothing, if the best is paused or the present one.
 	SelectUnpausedTargets() bool
 	ConnectNextTarget()
 	// DiagnoseConnectTimeout explains why the present target has not answered.

@@ -10,7 +10,7 @@ type pauseWait struct {
 	finalDeadline time.Duration
 }
 
-// checkPausedTarget treats a pause of BackendTimeout as silence, if the service has a backend that is not paused.
+// checkPausedTarget treats a pause of BackendTimeout as silence, if the service's best backend is not paused.
 func (s *Session) checkPausedTarget(now time.Duration) {
 	wait := &s.pauseWait
 	switch {
