@@ -12,7 +12,7 @@ const (
 	stampedeBackoffStep = 8 * time.Second
 	maxBrokerBackoff    = 30 * time.Second
 	// backoffHedgeDelay still lets a second broker answer before the first one's timeout.
-	backoffHedgeDelay = attemptTimeout - 2*queryInterval
+	backoffHedgeDelay = attemptTimeout * 3 / 4
 )
 
 // brokerBackoff is the part of the pacer that spreads a stampede. While it is active, a request is hedged late, and ends with its
@@ -47,7 +47,7 @@ func (pacer *pacer) expectStampede() {
 
 // recordBrokerFailure follows a request that no broker has answered. It counts only a timeout, and concurrent ones once.
 func (pacer *pacer) recordBrokerFailure(startedAt time.Duration) {
-	isCongested := pacer.getPeakTimeout() >= congestionTimeout
+	isCongested := pacer.getTimeout() >= congestionTimeout
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
 	state, now := &pacer.brokerBackoff, readClock()

@@ -93,11 +93,6 @@ func (pacer *pacer) getPeakTimeout() time.Duration {
 	return max(timeout, 2*(pacer.decayedAt-readClock())/latencyDecayFactor)
 }
 
-// getHandshakeTimeout limits each of the TCP and TLS handshakes. A new attempt would only join the same queue.
-func (pacer *pacer) getHandshakeTimeout() time.Duration {
-	return max(attemptTimeout, 2*pacer.getPeakTimeout())
-}
-
 // recordAnswer takes the answer to a query that started at startedAt. A slow one over TCP may be the result of
 // retransmissions through an outage, so it shows neither the latency nor that UDP is blocked.
 func (pacer *pacer) recordAnswer(transport queryTransport, startedAt time.Duration) {

@@ -9,7 +9,7 @@ The independent test of the system's limits put hundreds of separate clients beh
 Each `Client` has one pacer (`client/pacer.go`), which outlasts watches and dials.
 
 - **Latency.** A datagram's answer counts for 4 s, also after its watch. TCP handshakes and exchanges are samples too, but never one whose SYN may have been repeated. A sample decays to zero within four times its value, and the newest counts for at least 5 s. An outage yields no sample.
-- **Two timeouts.** Polls, handshakes and the replacement of a silent connection follow the highest recent sample. The witnesses' rounds and the searches follow the newest request that has an answer, so that [one late node](bugs/restarted-witnesses-delay-a-reset.md) delays no reset. The query at the verdict's expected time never waits.
+- **Two timeouts.** Polls and the replacement of a silent connection follow the highest recent sample. The witnesses' rounds and the searches follow the newest request that has an answer, so that [one late node](bugs/restarted-witnesses-delay-a-reset.md) delays no reset. The query at the verdict's expected time never waits.
 - **Budgets** for each incarnation: eight witnesses and then one a second, and the [earlier budget](queries-on-a-shared-link.md) for TCP. That now also applies behind a proxy. Only one dial of each kind repeats its SYN.
 - **No query beside a reattachment.** The gateway's first answer cancels the pending TCP queries, and postpones the witnesses by 2.5 s. A connection that is only silent gets 375 ms before the first witness, and 500 ms before the first poll.
 
@@ -76,4 +76,4 @@ Pacing those transfers is the next thing to try. The kernel's round trip of the 
 
 ## Clients that share one core are not fixed
 
-5,000 users with failover share one core, and need 10 s of it. In the one complete run, on a core that other work used too, 2,506 sessions were lost and 1,767 still waited after 75 s. The clients sent 2,500 to 3,500 queries a second throughout, probably for the search after each failed handshake. The prototype lost none, and it scaled the handshakes' timeouts. That was added afterwards, but three runs with it did not open the 5,000 sessions in time. Whether the machine's load or that change was the cause is not known.
+5,000 users with failover share one core, and need 10 s of it. In the one complete run, on a core that other work used too, 2,506 sessions were lost and 1,767 still waited after 75 s. The clients sent 2,500 to 3,500 queries a second throughout, probably for the search after each failed handshake. The prototype lost none, and it scaled the handshakes' timeouts. That was tried, together with later hedges during the brokers' backoff. Four of four runs then did not open the 5,000 sessions in time, against none of two without. The cause was not traced, and both changes were undone.
