@@ -110,6 +110,7 @@
 | [forward-discards-without-limit.md](forward-discards-without-limit.md) | `forward` discards a guest's stream without limit |
 | [forward-dropped-complete-upload.md](forward-dropped-complete-upload.md) | `forward` dropped an upload that was written during a long pause |
 | [forward-handles-ignored-sigint.md](forward-handles-ignored-sigint.md) | `forward` handled an ignored SIGINT |
+| [forward-has-no-descriptor-reserve.md](forward-has-no-descriptor-reserve.md) | At its descriptor limit, `forward` could neither reattach nor learn of its gateway's loss |
 | [forward-keeps-brokers.md](forward-keeps-brokers.md) | A running `forward` kept the previous brokers |
 | [forward-keeps-closed-session.md](forward-keeps-closed-session.md) | `forward` keeps the session of a closed program |
 | [forward-lost-late-reply.md](forward-lost-late-reply.md) | `forward` lost the end of a reply that was read late |
@@ -292,6 +293,7 @@
 | [revoked-offer-needs-source.md](revoked-offer-needs-source.md) | The revocation of an offer broke `virsh migrate --xml` without the source's agent |
 | [rollback-splices-a-stream.md](rollback-splices-a-stream.md) | After a rollback with `withdraw`, a session delivers a spliced stream and exits with 0 |
 | [saturated-link-stalls.md](saturated-link-stalls.md) | Stalls on a saturated or lossy gateway link |
+| [saved-suspended-domain-hangs.md](saved-suspended-domain-hangs.md) | The save of a suspended domain leaves its sessions hanging |
 | [search-timeout-loses-moved-sessions.md](search-timeout-loses-moved-sessions.md) | Moved sessions were lost at a round trip of 300 ms |
 | [second-client-timeout.md](second-client-timeout.md) | A guest that only wrote waited for a second client timeout |
 | [second-descriptor-on-api-connection.md](second-descriptor-on-api-connection.md) | A second attachment on one API connection got the first VM's device |
@@ -299,7 +301,10 @@
 | [second-loss-delays-resets.md](second-loss-delays-resets.md) | Resets took 5.7 s if the first backup failed too |
 | [second-pause-in-a-repair.md](second-pause-in-a-repair.md) | A second pause broke the repair of a BBR guest |
 | [second-signal-skips-close-records.md](second-signal-skips-close-records.md) | A gateway's second signal wrote no close records |
+| [service-listing-blocks-brokers.md](service-listing-blocks-brokers.md) | One member's `service list` blocked the brokers for every tenant |
 | [session-deletion-leaves-no-record.md](session-deletion-leaves-no-record.md) | `session delete` missed a moving session, and acted before its audit record |
+| [session-hours-outlast-the-session.md](session-hours-outlast-the-session.md) | Session hours were counted twice, or after the session's end |
+| [session-leaves-for-unhealthy-backends.md](session-leaves-for-unhealthy-backends.md) | A connecting session left a migrating backend for unhealthy ones |
 | [session-limit-serializes-accepts.md](session-limit-serializes-accepts.md) | With a session limit, a public port admitted one client for each round trip |
 | [session-stays-on-paused-backend.md](session-stays-on-paused-backend.md) | A connecting session never left a paused backend |
 | [short-log-drops-writes.md](short-log-drops-writes.md) | A single member with a damaged log dropped every write |
@@ -322,6 +327,7 @@
 | [ssh-control-persist-hides-errors.md](ssh-control-persist-hides-errors.md) | With `ControlPersist`, ssh printed none of ovgate's errors |
 | [ssh-failover-flag-ignored.md](ssh-failover-flag-ignored.md) | `ovgate --failover ssh` used a shared connection without failover |
 | [ssh-host-name-shares-connection.md](ssh-host-name-shares-connection.md) | Two VMs with one `HostName` shared an ssh connection |
+| [ssh-jump-shares-tenants.md](ssh-jump-shares-tenants.md) | `ssh -J VM.ovgate HOST` with ControlMaster ran in another tenant |
 | [ssh-later-proxy-fails-every-vm.md](ssh-later-proxy-fails-every-vm.md) | A proxy below the blocks of `config-ssh` failed ssh to every VM |
 | [ssh-login-keeps-master-of-last-release.md](ssh-login-keeps-master-of-last-release.md) | After an upgrade from 0.2.0, a login left plain `ssh` in the previous tenant |
 | [ssh-master-gets-terminal-signals.md](ssh-master-gets-terminal-signals.md) | Ctrl-C in one terminal ended the ssh shells of the others |
@@ -374,6 +380,7 @@
 | [waiting-clients-take-capacity.md](waiting-clients-take-capacity.md) | The clients of a filtered backend took all of a gateway's sessions |
 | [watch-reads-damaged-record.md](watch-reads-damaged-record.md) | A watch that was behind returned a damaged record |
 | [window-probes-end-sessions.md](window-probes-end-sessions.md) | A client's outage ended its session after 28 s |
+| [window-steps-defeat-user-timeout.md](window-steps-defeat-user-timeout.md) | A published client that never read outlived its server's TCP_USER_TIMEOUT |
 | [withheld-heartbeats.md](withheld-heartbeats.md) | Withheld heartbeats ended a healthy session with a short client timeout |
 | [write-without-audit-record.md](write-without-audit-record.md) | A write committed without an audit record |
 | [wrong-code-behind-a-proxy.md](wrong-code-behind-a-proxy.md) | Behind a proxy, a session that ends in an outage gets the wrong code |
