@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 //
 //   - A successor gets exactly the guest's bytes from the client's position on, up to at least those that the guest has discarded.
 //   - An agent grants a session only after its holder's death, and each term to one gateway.
+//   - A fence moves without a grant only at its holder's word, to a dead successor, while no live gateway holds the session.
 //   - A failover supersedes only a gateway that has never had a grant.
 //   - An agent that has tracked a connection since its holder's first grant has every byte, and resets
 //     the guest no earlier than model.FailoverTimeout after the holder's death.
@@ -44,7 +46,7 @@ type streamSegment struct {
 	mark tunnel.ReplayMark
 }
 
-type failoverCounts struct{ granted, replayed, byTombstone, outdated, held, noRecord, dataLost, expired int }
+type failoverCounts struct{ granted, replayed, byTombstone, outdated, held, noRecord, dataLost, expired, followed int }
 
 func newGuestStream(first seqnum.Value, holder *adopter) *guestStream {
 	return &guestStream{unacknowledged: first, next: first, clientPosition: first, clientHolder: holder, grantedTerms: map[model.Term]bool{}}
@@ -246,6 +248,19 @@ func (s *transferSimulation) checkFailoverGrant(gateway *adopter, session *trans
 	session.isAbandoned = gateway.getState(session) != sessiontransfer.Stored
 }
 
+// checkFollowedTransfer follows a claim of tombstone that has moved the fence to a successor without a grant.
+func (s *transferSimulation) checkFollowedTransfer(tombstone *adopter, session *transferredSession, id model.IncarnationID, term model.Term) {
+	if s.vm.sockets[session.key] != session {
+		return
+	}
+	successor := s.adopters[slices.IndexFunc(s.adopters, func(gateway *adopter) bool { return gateway.id == id })]
+	s.require(tombstone == session.holder && term > session.term, "incarnation %d moves the fence of session %d, which incarnation %d has at term %d", tombstone.id, session.id, session.holder.id, session.term)
+	s.require(!successor.isAlive(), "the fence of session %d moves to live incarnation %d without a grant", session.id, id)
+	s.require(s.findGatewayOf(session, sessiontransfer.Held, sessiontransfer.Frozen) == nil, "the fence of live session %d moves to incarnation %d", session.id, id)
+	session.holder, session.term = successor, term
+	s.totals.failovers.followed++
+}
+
 // checkFailoverReset precedes each reset of a guest's socket that its holder has not asked for.
 func (s *transferSimulation) checkFailoverReset(session *transferredSession) {
 	stream, holder := session.stream, session.holder
@@ -265,7 +280,7 @@ func TestFailovers(t *testing.T) {
 	runSeeds(t, func(seed uint64) error { return runFailovers(seed, &totals) })
 	counts := totals.failovers
 	t.Logf("%+v", counts)
-	if *seedCount >= 10 && min(counts.granted, counts.replayed, counts.byTombstone, counts.outdated, counts.held, counts.noRecord, counts.dataLost, counts.expired) == 0 {
+	if *seedCount >= 10 && min(counts.granted, counts.replayed, counts.byTombstone, counts.outdated, counts.held, counts.noRecord, counts.dataLost, counts.expired, counts.followed) == 0 {
 		t.Errorf("the counts are %+v, expected every kind of event", counts)
 	}
 }

@@ -203,7 +203,11 @@ func (s *transferSimulation) applyClaim(location vmLocation, gateway *adopter, s
 	if agent != vm.agent || vm.destination != nil || agent.verdicts[gateway.id] {
 		return model.ClaimResult{Outcome: model.ClaimNotRunning}
 	}
+	previousHolder, _ := vm.table.GetHolder(claim.Connection)
 	result, _ := vm.table.ApplyClaim(gateway.id, claim, location.epoch, vm.epoch)
+	if holder, _ := vm.table.GetHolder(claim.Connection); holder != previousHolder && holder != gateway.id {
+		s.checkFollowedTransfer(gateway, session, holder, result.Term)
+	}
 	agent.claims.ApplyResult(model.VMID{}, result)
 	socket := vm.sockets[claim.Connection]
 	switch {

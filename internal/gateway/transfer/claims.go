@@ -14,7 +14,7 @@ type Answer uint8
 const (
 	AnswerDenial Answer = iota
 	AnswerClaim
-	// AnswerNone is for a transfer or a search in progress. The agent asks again.
+	// AnswerNone is for a transfer in progress. The agent asks again.
 	AnswerNone
 )
 
@@ -69,9 +69,6 @@ func (r *record) repeatClaim() {
 // query's epoch. The owner first calls Hold for an established guest leg without a record.
 func (table *Table) AnswerQuery(connection Connection) (Answer, model.SessionClaim) {
 	switch r := table.connections[connection]; {
-	case r != nil && r.state == Searching && r.allowsFailover:
-		// A denial would end the agent's replay record. The claim after the search names the lost holder instead.
-		return AnswerNone, model.SessionClaim{}
 	case r == nil || r.state == Tombstone || r.state == Searching:
 		return AnswerDenial, model.SessionClaim{}
 	case !r.mayClaim():
