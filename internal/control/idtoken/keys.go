@@ -57,8 +57,8 @@ func FetchKeys(ctx context.Context, provider *ovgatev1.IdentityProvider) ([]cryp
 // parseKeys skips what is no public signing key of a known type, as RFC 7517 requires.
 func parseKeys(encoded []json.RawMessage) (keys []crypto.PublicKey) {
 	for _, text := range encoded {
-		var key jose.JSONWebKey
-		if key.UnmarshalJSON(text) != nil || key.Use == "enc" {
+		key, err := parseKey(text)
+		if err != nil || key.Use == "enc" {
 			continue
 		}
 		switch public := key.Key.(type) {
@@ -71,6 +71,21 @@ func parseKeys(encoded []json.RawMessage) (keys []crypto.PublicKey) {
 		}
 	}
 	return keys
+}
+
+// parseKey ignores the members that describe the key's certificate. Nothing uses them, and crypto/x509 refuses some real certificates.
+func parseKey(text json.RawMessage) (key jose.JSONWebKey, err error) {
+	var members map[string]json.RawMessage
+	if err = json.Unmarshal(text, &members); err != nil {
+		return key, err
+	}
+	for _, name := range []string{"x5c", "x5t", "x5t#S256", "x5u"} {
+		delete(members, name)
+	}
+	if text, err = json.Marshal(members); err == nil {
+		err = key.UnmarshalJSON(text)
+	}
+	return key, err
 }
 
 // keyCache holds one provider's last valid keys.
