@@ -58,7 +58,7 @@ func (app *application) signOn(ctx context.Context, config *client.Config, previ
 	if err != nil {
 		return nil, describeLoginError("", err)
 	}
-	config.Token, login.RefreshToken = response.Secret, grant.RefreshToken
+	config.Token, login.RefreshToken, login.Scopes = response.Secret, grant.RefreshToken, grant.Scopes
 	login.SetToken(response.Secret, response.Lifetime.AsDuration())
 	return login, nil
 }

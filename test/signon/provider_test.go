@@ -45,6 +45,7 @@ type provider struct {
 	issuer       string
 	groups       atomic.Pointer[[]string]
 	isDown       atomic.Bool
+	refreshScope atomic.Pointer[string]
 	refreshCount atomic.Int32
 }
 
@@ -87,6 +88,7 @@ func startProvider(t *testing.T) *provider {
 		}
 		if request.FormValue("grant_type") == "refresh_token" {
 			p.refreshCount.Add(1)
+			p.refreshScope.Store(new(request.FormValue("scope")))
 		}
 		router.ServeHTTP(writer, request)
 	})

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/internal/cli/sso"
 	"github.com/ovgate/ovgate/test/harness"
 )
@@ -114,6 +115,9 @@ func TestLoginRenewsItselfAndOutlastsTheProvider(t *testing.T) {
 	if commands.Wait(); p.refreshCount.Load() != 1 {
 		t.Errorf("the commands refreshed %d times, expected once", p.refreshCount.Load())
 	}
+	if scope := *p.refreshScope.Load(); !strings.HasPrefix(scope, "openid email offline_access") {
+		t.Errorf("the refresh request has scope %q, expected the login's scopes", scope)
+	}
 
 	p.isDown.Store(true)
 	user.advanceClock(40 * time.Minute)
@@ -189,7 +193,14 @@ func TestRenewalAppliesTheCurrentGroups(t *testing.T) {
 	user.requireRole("member")
 	p.setGroups("sales")
 	user.advanceClock(40 * time.Minute)
-	requireError(t, user.checkEcho(), "unauthenticated", "expired")
+	requireError(t, user.checkEcho(), "permission_denied", "expired", "none of the 1 groups")
+	// The broker also refuses the token to a client that does not renew it.
+	config, err := client.LoadConfig(user.path)
+	check(t, err)
+	command := cluster.NewOvgateCommand("connect", "web", "7")
+	command.Env = append(command.Env, "OVGATE_TOKEN="+config.Token)
+	_, err = harness.Run(command)
+	requireError(t, err, "unauthenticated", "expired")
 	p.setGroups("developers")
 	user.advanceClock(time.Hour)
 	check(t, user.checkEcho())

@@ -7,24 +7,44 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
+	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
 )
 
 const (
 	callbackPath   = "/auth/callback"
 	browserTimeout = 10 * time.Minute
+	// consentTimeout is short, because the ID token of the first attempt must still be valid after it.
+	consentTimeout = time.Minute
 )
 
 // AuthorizeInBrowser runs the authorization code flow with PKCE. It calls open with the provider's page,
 // and waits for the browser's redirect to port on the loopback address. Port 0 selects a free one.
+// It calls open again if the provider refuses the scope of the groups, or issues no refresh token.
 func (provider *Provider) AuthorizeInBrowser(ctx context.Context, port uint16, open func(location string)) (Grant, error) {
-	config := provider.config
-	if err := checkURL("authorization endpoint", config.Endpoint.AuthURL); err != nil {
+	if err := checkURL("authorization endpoint", provider.config.Endpoint.AuthURL); err != nil {
 		return Grant{}, err
 	}
+	return provider.runFlow(func(config oauth2.Config) (Grant, error) {
+		grant, err := runCodeFlow(ctx, config, port, open)
+		if err != nil || grant.RefreshToken != "" || !slices.Contains(config.Scopes, oidc.ScopeOfflineAccess) {
+			return grant, err
+		}
+		// OpenID Connect Core, section 11, lets a provider ignore offline_access without this prompt. Others would show a page at each login.
+		consentCtx, cancel := context.WithTimeout(ctx, consentTimeout)
+		defer cancel()
+		if consented, err := runCodeFlow(consentCtx, config, port, open, oauth2.SetAuthURLParam("prompt", "consent")); err == nil {
+			return consented, nil
+		}
+		return grant, ctx.Err()
+	})
+}
+
+func runCodeFlow(ctx context.Context, config oauth2.Config, port uint16, open func(location string), options ...oauth2.AuthCodeOption) (Grant, error) {
 	listener, err := net.Listen("tcp4", net.JoinHostPort("127.0.0.1", strconv.Itoa(int(port))))
 	if err != nil {
 		return Grant{}, err
@@ -49,13 +69,18 @@ func (provider *Provider) AuthorizeInBrowser(ctx context.Context, port uint16, o
 	})}
 	go server.Serve(listener) //nolint:errcheck // It ends with Close.
 	defer server.Close()
-	open(config.AuthCodeURL(state, oauth2.S256ChallengeOption(verifier)))
+	open(config.AuthCodeURL(state, append(options, oauth2.S256ChallengeOption(verifier))...))
 	select {
 	case query := <-answers:
 		if query.Has("error") {
-			return Grant{}, newRefusal("the provider refused the login: %.80s %.300s", query.Get("error"), query.Get("error_description"))
+			reason := fmt.Sprintf("the provider refused the login: %.80s %.300s", query.Get("error"), query.Get("error_description"))
+			return Grant{}, &RefusalError{Reason: reason, code: query.Get("error")}
 		}
-		return newGrant(config.Exchange(withTimeout(ctx), query.Get("code"), oauth2.VerifierOption(verifier)))
+		token, err := config.Exchange(withTimeout(ctx), query.Get("code"), oauth2.VerifierOption(verifier))
+		if err != nil {
+			return Grant{}, convertError(err)
+		}
+		return newGrant(token, config.Scopes)
 	case <-time.After(browserTimeout):
 		return Grant{}, newRefusal("the browser did not complete the login within %v", browserTimeout)
 	case <-ctx.Done():

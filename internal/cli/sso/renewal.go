@@ -11,6 +11,7 @@ import (
 	"os"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/gofrs/flock"
 	"golang.org/x/oauth2"
 
@@ -37,6 +38,8 @@ type Login struct {
 	ClientID     string `json:"client_id,omitempty"`
 	TokenURL     string `json:"token_url,omitempty"`
 	RefreshToken string `json:"refresh_token,omitempty"`
+	// Scopes are repeated in each refresh request, since some providers otherwise leave out the groups.
+	Scopes []string `json:"scopes,omitempty"`
 	// Refusal is the provider's answer to the last refresh token.
 	Refusal string `json:"refusal,omitempty"`
 	// These are times of this machine's clock.
@@ -161,6 +164,11 @@ func (file File) renewLocked(ctx context.Context, login *Login, token string, ex
 		return err
 	}
 	lifetime, err := exchange(ctx, login.Tenant, idToken)
+	if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodePermissionDenied {
+		// The broker has expired the token, because the user has no role.
+		login.ExpiresAt = login.RenewedAt
+		return errors.Join(err, file.save(login))
+	}
 	if err != nil {
 		return err
 	}
@@ -177,11 +185,11 @@ func (file File) obtainIDToken(ctx context.Context, login *Login) (string, error
 		}
 		return idToken, nil
 	case login.Refusal != "":
-		return "", &RefusalError{login.Refusal}
+		return "", &RefusalError{Reason: login.Refusal}
 	case login.RefreshToken == "":
 		return "", newRefusal("the provider issued no refresh token")
 	}
-	grant, err := newProvider(login.ClientID, oauth2.Endpoint{TokenURL: login.TokenURL}).refreshGrant(ctx, login.RefreshToken)
+	grant, err := newProvider(login.ClientID, oauth2.Endpoint{TokenURL: login.TokenURL}).refreshGrant(ctx, login.RefreshToken, login.Scopes)
 	if refusal, ok := errors.AsType[*RefusalError](err); ok {
 		login.RefreshToken, login.Refusal = "", refusal.Reason
 	} else if err != nil {
