@@ -60,6 +60,9 @@ func TestStoppedClientConfirmsItsResultAtTheSuccessor(t *testing.T) {
 	requireSuccess(t, guest.SetDeadline(time.Now().Add(harness.IOTimeout)))
 	_, err = io.ReadAll(guest)
 	requireSuccess(t, errors.Join(err, command.Process.Signal(syscall.SIGSTOP)))
+	// The signal takes effect later. WUNTRACED reports the stop of all threads.
+	_, err = syscall.Wait4(command.Process.Pid, nil, syscall.WUNTRACED, nil)
+	requireSuccess(t, err)
 	_, err = io.WriteString(guest, reply)
 	requireSuccess(t, errors.Join(err, guest.Close()))
 	harness.WaitUntil(t, harness.IOTimeout, func() error {

@@ -42,7 +42,7 @@ var testNames = map[string]string{
 	"degraded":   "TestDegradedGatewaysKeepPromises",
 }
 
-var drainCheckEdit = edit{"gateway/gate.go", "case g.status.isDraining() && !g.status.isReplaced:", "case g.status.isTerminating && !g.status.isReplaced:"}
+var drainCheckEdit = edit{"gateway/gate.go", "case g.status.drain.GetDraining(), g.status.isTerminating", "case g.status.isTerminating"}
 
 var safeguards = map[string]safeguard{
 	"transfers_retention": {ruleAddress, []edit{
