@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -42,7 +43,7 @@ func newSessionFilter(filter *ovgatev1.ListSessionsRequest) (func(*loop.Request)
 	matches := func(expected, actual string) bool { return expected == "" || expected == actual }
 	return func(request *loop.Request) bool {
 		return (filter.Id == "" || id == request.ID) && matches(filter.Tenant, request.Tenant) &&
-			matches(filter.User, request.User) && matches(filter.Vm, request.Targets[0].Name)
+			matches(filter.User, request.User) && (filter.Vm == "" || strings.EqualFold(filter.Vm, request.Targets[0].Name))
 	}, nil
 }
 

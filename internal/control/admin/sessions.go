@@ -90,6 +90,9 @@ func (server *Server) addRelayingGateways(ctx context.Context, name string, fail
 
 // ListSessions implements AdminService. A member sees the sessions of its user, or of its token if that names no user.
 func (server *Server) ListSessions(ctx context.Context, request *ovgatev1.ListSessionsRequest) (*ovgatev1.ListSessionsResponse, error) {
+	if err := validateSessionFilter(request); err != nil {
+		return nil, err
+	}
 	filter := proto.CloneOf(request)
 	if err := server.readTenant(ctx, request.Tenant, func(_ *directory.State, tenant string) { filter.Tenant = tenant }); err != nil {
 		return nil, err
@@ -117,7 +120,8 @@ func (server *Server) ListSessions(ctx context.Context, request *ovgatev1.ListSe
 	response.Sessions = slices.CompactFunc(response.Sessions, func(a, b *ovgatev1.Session) bool { return a.Id == b.Id })
 	cutSessionPage(request, response)
 	response.Sessions = slices.DeleteFunc(response.Sessions, func(session *ovgatev1.Session) bool {
-		return session.Token != caller.Name && caller.Authorize(session.Vm, session.Port) != nil
+		return session.Token != caller.Name && caller.Authorize(session.Vm, session.Port) != nil &&
+			(session.Service == "" || caller.Authorize(directory.ServicePrefix+session.Service, session.Port) != nil)
 	})
 	if caller.Role == directory.RoleMember && caller.User == "" {
 		response.Sessions = slices.DeleteFunc(response.Sessions, func(session *ovgatev1.Session) bool { return session.Token != caller.Name })
@@ -126,6 +130,21 @@ func (server *Server) ListSessions(ctx context.Context, request *ovgatev1.ListSe
 		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Vm, b.Vm), cmp.Compare(a.Id, b.Id))
 	})
 	return response, nil
+}
+
+// validateSessionFilter refuses the values that a gateway would, since its refusal counts as a missing answer.
+func validateSessionFilter(filter *ovgatev1.ListSessionsRequest) (err error) {
+	if _, err := strconv.ParseUint(filter.Id, 16, 64); filter.Id != "" && (err != nil || len(filter.Id) > 16) {
+		return newSessionIDError(filter.Id)
+	}
+	if filter.Vm != "" {
+		err = directory.ValidateName("VM", filter.Vm)
+	}
+	return cmp.Or(err, directory.ValidateUserLength(filter.User))
+}
+
+func newSessionIDError(id string) error {
+	return directory.NewError(connect.CodeInvalidArgument, "session ID %.80q is not 16 hexadecimal digits", id)
 }
 
 // collectSessions returns the gateways' listings, with duplicates. The gateways answer at different times, so a
@@ -196,7 +215,7 @@ func cutSessionPage(request *ovgatev1.ListSessionsRequest, response *ovgatev1.Li
 // DeleteSession implements AdminService.
 func (server *Server) DeleteSession(ctx context.Context, request *ovgatev1.DeleteSessionRequest) (*ovgatev1.DeleteSessionResponse, error) {
 	if !sessionIDPattern.MatchString(request.Id) {
-		return nil, directory.NewError(connect.CodeInvalidArgument, "session ID %.80q is not 16 hexadecimal digits", request.Id)
+		return nil, newSessionIDError(request.Id)
 	}
 	tenant, err := getCaller(ctx).SelectTenant(request.Tenant)
 	if err != nil {

@@ -57,12 +57,10 @@ func (transaction *Transaction) CreateToken(stored *ovgatev1.StoredToken) error 
 	switch {
 	case !slices.Contains(roles, token.GetRole()):
 		return NewError(connect.CodeInvalidArgument, "role is %.80q, expected member, admin or operator", token.GetRole())
-	case len(token.User) > maxTextLength:
-		return NewError(connect.CodeInvalidArgument, "user has %d bytes, expected at most %d", len(token.User), maxTextLength)
 	case len(token.AncestorUsers) > maxAncestorCount:
 		return NewError(connect.CodeInvalidArgument, "the token would descend from %d users, expected at most %d", len(token.AncestorUsers), maxAncestorCount)
 	}
-	if err := cmp.Or(validateRestrictions(token), transaction.checkRuleSupport(token)); err != nil {
+	if err := cmp.Or(ValidateUserLength(token.User), validateRestrictions(token), transaction.checkRuleSupport(token)); err != nil {
 		return err
 	}
 	for index, name := range token.Vms {
@@ -80,6 +78,14 @@ func (transaction *Transaction) CreateToken(stored *ovgatev1.StoredToken) error 
 	}
 	stored.AncestorTokens = transaction.listAncestorTokens(token.CreatorToken)
 	return transaction.setTenantRecord(tokenKey+token.Name, &ovgatev1.Record{Body: &ovgatev1.Record_Token{Token: stored}})
+}
+
+// ValidateUserLength fails for a name that is too long for a token's user.
+func ValidateUserLength(user string) error {
+	if len(user) > maxTextLength {
+		return NewError(connect.CodeInvalidArgument, "user has %d bytes, expected at most %d", len(user), maxTextLength)
+	}
+	return nil
 }
 
 // checkRuleSupport fails for a token with rules while a broker would refuse it.
