@@ -77,7 +77,7 @@ func (server *Server) DeleteToken(ctx context.Context, request *ovgatev1.DeleteT
 		return nil, directory.NewError(connect.CodeNotFound, "token %.80q does not exist", request.Name)
 	}
 	if err := server.writeChange(ctx, func(transaction *directory.Transaction) ([]audit.Record, error) {
-		return describeChange(tenant, request.Name, slog.Bool("keep_sessions", request.KeepSessions)), transaction.DeleteToken(tenant, request.Name, request.KeepSessions)
+		return describeChange(token.GetTenant(), request.Name, slog.Bool("keep_sessions", request.KeepSessions)), transaction.DeleteToken(tenant, request.Name, request.KeepSessions)
 	}); err != nil {
 		return nil, err
 	}

@@ -127,8 +127,9 @@ func (server *Server) DeleteVMs(ctx context.Context, request *ovgatev1.DeleteVMs
 	tenant, deleted := getCaller(ctx).Tenant, make([]bool, len(ids))
 	if err := server.writeRanges(ctx, len(ids), func(transaction *directory.Transaction, start, end int) (records []audit.Record, _ error) {
 		for index := start; index < end; index++ {
+			vm := transaction.VMs[ids[index]]
 			if deleted[index] = transaction.DeleteVM(tenant, ids[index]); deleted[index] {
-				records = append(records, audit.Record{slog.String("vm_id", ids[index].String())})
+				records = append(records, audit.Record{slog.String("tenant", vm.Tenant), slog.String("vm_id", ids[index].String())})
 			}
 		}
 		return records, nil

@@ -3,6 +3,7 @@
 package broker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,6 +105,8 @@ type attempt struct {
 	revocations   []*ovgatev1.Revocation
 	// Either may be nil.
 	standby, fallback *plannedOffer
+	// expiredToken serves only the audit record.
+	expiredToken *ovgatev1.Token
 }
 
 func newAttempt(ctx context.Context, request *ovgatev1.IssueTicketsRequest) *attempt {
@@ -175,6 +178,8 @@ func (broker *Broker) planAttempt(state *directory.State, current *attempt, now 
 	}
 	caller, err := state.Authenticate(current.authorization, now)
 	if err != nil {
+		stored, _ := state.FindBearerToken(current.authorization) // It is nil unless the token has expired.
+		current.expiredToken = stored.GetToken()
 		return newMiss(err)
 	}
 	if isFirstEvaluation := current.caller.Token == nil; isFirstEvaluation {
@@ -227,7 +232,8 @@ func (broker *Broker) signOffers(current *attempt) (*ovgatev1.IssueTicketsRespon
 // recordAttempt writes the audit record. A ticket's ID becomes the ID of the session that uses it.
 func (broker *Broker) recordAttempt(ctx context.Context, current *attempt, denied *refusal) {
 	var detail slog.Attr
-	result, tenant := "issued", current.caller.GetTenant()
+	token := cmp.Or(current.caller.Token, current.expiredToken)
+	result, tenant := "issued", token.GetTenant()
 	if denied != nil {
 		result, detail = wire.FormatErrorCode(denied.code), slog.String("reason", denied.message)
 	} else {
@@ -244,7 +250,7 @@ func (broker *Broker) recordAttempt(ctx context.Context, current *attempt, denie
 	}
 	broker.requestCount.WithLabelValues(result).Inc()
 	broker.config.Logger.LogAttrs(ctx, slog.LevelInfo, "audit", slog.String("event", "ticket_request"), slog.String("result", result),
-		slog.String("tenant", tenant), slog.String("user", current.caller.GetUser()), slog.String("token", current.caller.GetName()),
+		slog.String("tenant", tenant), slog.String("user", token.GetUser()), slog.String("token", token.GetName()),
 		slog.String("client", current.clientAddress), slog.String("target", current.request.Target),
 		slog.Uint64("port", uint64(current.request.Port)), detail)
 }

@@ -18,11 +18,7 @@ type Caller struct{ *ovgatev1.Token }
 
 // Authenticate checks the value of an Authorization header.
 func (state *State) Authenticate(authorization string, now time.Time) (Caller, error) {
-	scheme, secret, _ := strings.Cut(authorization, " ")
-	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
-		return Caller{}, NewError(connect.CodeUnauthenticated, "the request has no bearer token")
-	}
-	stored, err := state.findSecret(secret)
+	stored, err := state.FindBearerToken(authorization)
 	if err != nil {
 		return Caller{}, err
 	}
@@ -30,6 +26,15 @@ func (state *State) Authenticate(authorization string, now time.Time) (Caller, e
 		return Caller{}, NewError(connect.CodeUnauthenticated, "the token expired at %s", expiry.AsTime().Format(time.RFC3339))
 	}
 	return Caller{stored.Token}, nil
+}
+
+// FindBearerToken returns the token in the value of an Authorization header, even if it has expired.
+func (state *State) FindBearerToken(authorization string) (*ovgatev1.StoredToken, error) {
+	scheme, secret, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
+		return nil, NewError(connect.CodeUnauthenticated, "the request has no bearer token")
+	}
+	return state.findSecret(secret)
 }
 
 // findSecret also returns an expired token.
