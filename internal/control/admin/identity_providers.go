@@ -28,10 +28,15 @@ func (server *Server) checkProviderUpdate(ctx context.Context, request *ovgatev1
 		provider.InternalEndpoints, err = idtoken.ListInternalEndpoints(ctx, issuer)
 	} else {
 		server.Mirror.Read(func(state *directory.State) {
+			err = checkSuspension(ctx, state)
 			if current := state.Tenants[request.Name].GetIdentityProvider(); current.GetIssuer() == provider.Issuer {
 				provider.InternalEndpoints = current.InternalEndpoints
 			}
 		})
+		if err != nil {
+			return nil, err
+		}
+		err = server.issuerPacer.WaitForFetch(ctx, caller.Tenant)
 	}
 	if err == nil {
 		_, err = idtoken.FetchKeys(ctx, provider)

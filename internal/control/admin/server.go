@@ -20,6 +20,7 @@ import (
 	"github.com/ovgate/ovgate/internal/control/audit"
 	"github.com/ovgate/ovgate/internal/control/broker"
 	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/control/idtoken"
 	"github.com/ovgate/ovgate/internal/control/mirror"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/net/admission"
@@ -92,6 +93,8 @@ type Server struct {
 	GetCA    func() []byte
 	Logger   *slog.Logger
 	AuditLog *audit.Log
+
+	issuerPacer idtoken.FetchPacer
 }
 
 // NewHandler returns the service's path and handler. The handler authorizes a request before it reads the body.
