@@ -90,11 +90,7 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 		Directory: n.mirror, Fleet: n.fleet, IssueTicket: n.mesh.IssueTicket, GetCA: n.credentials.CAPEM, Sign: n.credentials.Sign, GetVerdict: n.mesh.GetVerdict,
 		TenantTicketRate: n.config.TenantTicketRate, MaxWaiterCount: connectionLimit / 2, Metrics: n.registry, Logger: n.logger,
 	})
-	// Session listings are rare, and a pooled connection could belong to a dead incarnation.
-	gatewayTransport := &http.Transport{
-		DialContext: n.options.DialContext, TLSClientConfig: n.credentials.NewMutualClientTLS(ovgatev1.Role_ROLE_GATEWAY),
-		TLSHandshakeTimeout: requestReadTimeout, DisableKeepAlives: true, DisableCompression: true,
-	}
+	gatewayTransport := newGatewayTransport(n.options, n.credentials.NewMutualClientTLS(ovgatev1.Role_ROLE_GATEWAY), getDescriptorLimit())
 	adminServer := &admin.Server{
 		CheckControlRemoval: n.checkControlRemoval, Sign: n.credentials.Sign, GetAuthorityPin: n.credentials.GetIssuerPin, GetCA: n.credentials.CAPEM,
 		Mesh: n.mesh, RebootQueries: &n.rebootQueries, Inventory: n.inventory, KnowsAllGateways: n.knowsAllGateways,
