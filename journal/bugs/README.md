@@ -68,6 +68,8 @@
 | [deletions-ignore-tenant-flag.md](deletions-ignore-tenant-flag.md) | Two deletions ignored an operator's `--tenant` |
 | [descendants-behind-deleted-token.md](descendants-behind-deleted-token.md) | `token delete` did not list a token that descended through a deleted one |
 | [descriptor-shortage-refuses-a-resume.md](descriptor-shortage-refuses-a-resume.md) | An agent that is short of descriptors refuses a valid `Resume` as `invalid_argument` |
+| [device-login-ends-at-failed-poll.md](device-login-ends-at-failed-poll.md) | One failed poll ends a device login |
+| [device-login-without-pkce.md](device-login-without-pkce.md) | A device login fails if the provider enforces PKCE |
 | [dial-returns-to-dead-offer.md](dial-returns-to-dead-offer.md) | A dial spent its time on a dead gateway with void tickets |
 | [docs-contradictions.md](docs-contradictions.md) | The documentation contradicted itself |
 | [domain-restored-paused.md](domain-restored-paused.md) | A domain that was restored paused was never attached |
@@ -90,6 +92,7 @@
 | [endless-probing-at-a-shrunk-window.md](endless-probing-at-a-shrunk-window.md) | A repair probed forever, and its session hung |
 | [equal-mac-refuses-deletion.md](equal-mac-refuses-deletion.md) | Another guest's MAC address refuses a deletion |
 | [evacuated-guest-misses-its-reset.md](evacuated-guest-misses-its-reset.md) | A guest that leaves a host whose agent is down is not reset after a second migration |
+| [expired-token-audit-names-nobody.md](expired-token-audit-names-nobody.md) | The audit record of a request with an expired token named nobody |
 | [external-restore-unnoticed.md](external-restore-unnoticed.md) | A quick restore of an external etcd went unnoticed |
 | [failed-session-holds-up-drain.md](failed-session-holds-up-drain.md) | A vanished client held up a drain beyond the client timeout |
 | [failed-start-closes-public-ports.md](failed-start-closes-public-ports.md) | A gateway in a restart loop closed the other's public ports |
@@ -121,6 +124,7 @@
 | [full-gateway-evicts-reattachments.md](full-gateway-evicts-reattachments.md) | A gateway that is full by its descriptor limit evicts its own sessions' reattachments |
 | [full-store-refuses-writes.md](full-store-refuses-writes.md) | Tenants filled the store, which then refused all writes permanently |
 | [gateway-drops-proof-of-ca-replacement.md](gateway-drops-proof-of-ca-replacement.md) | A client that sleeps through two replacements of the CA sometimes cannot reattach |
+| [groups-need-profile-scope.md](groups-need-profile-scope.md) | A provider that sends groups for the scope profile admits nobody |
 | [guest-backoff-not-repaired.md](guest-backoff-not-repaired.md) | A default Linux guest waited for its backed-off timer |
 | [guest-flood.md](guest-flood.md) | Guests without a session stalled other tenants |
 | [guest-fragmentation-needed.md](guest-fragmentation-needed.md) | A guest's ICMP "fragmentation needed" was ignored |
@@ -145,6 +149,8 @@
 | [independent-check-without-cpu-time.md](independent-check-without-cpu-time.md) | The independent check fails on a machine short of CPU time |
 | [interrupted-ca-steps.md](interrupted-ca-steps.md) | Interrupted `ca` steps were wrong or could not be repeated |
 | [invalid-certificate-escapes-removal.md](invalid-certificate-escapes-removal.md) | A host with an invalid certificate escaped its removal |
+| [invalid-session-filter-blames-gateways.md](invalid-session-filter-blames-gateways.md) | An invalid session filter blamed healthy gateways and flooded the log |
+| [issuer-update-fetches-without-limit.md](issuer-update-fetches-without-limit.md) | `tenant update` fetched the issuer without a limit |
 | [issuer-without-group-admits-everyone.md](issuer-without-group-admits-everyone.md) | An issuer without a group admitted every user of the provider |
 | [keepalive-after-half-close.md](keepalive-after-half-close.md) | The keepalive came too late for a guest's firewall |
 | [kernel-ends-sessions.md](kernel-ends-sessions.md) | A gateway's kernel ended sessions before the client timeout |
@@ -188,6 +194,7 @@
 | [new-tenant-lists-former-session.md](new-tenant-lists-former-session.md) | A new tenant listed a session of the deleted tenant of that name |
 | [offer-key-in-xml.md](offer-key-in-xml.md) | A host that has read a domain's XML can take its packets |
 | [offer-omits-a-moved-sessions-address.md](offer-omits-a-moved-sessions-address.md) | A domain that arrives while the agent is down floods the bytes of a session from a former range |
+| [offline-access-without-consent.md](offline-access-without-consent.md) | A browser login gets no refresh token from a strict provider |
 | [offline-during-ca-replacement.md](offline-during-ca-replacement.md) | A client that was offline during a CA replacement accepted no verdict |
 | [old-definition-and-agent-outage.md](old-definition-and-agent-outage.md) | An old definition stranded a domain if an agent missed a cancelled migration |
 | [old-disk-repeats-deletion.md](old-disk-repeats-deletion.md) | An agent's old disk deletes a VM that has a deleted VM's ID |
@@ -237,6 +244,8 @@
 | [recorder-stalls.md](recorder-stalls.md) | The independent check counted its own delays as stalls |
 | [records-displace-connections.md](records-displace-connections.md) | The agent's records of ended connections displaced the live ones |
 | [recovery-after-missed-placement.md](recovery-after-missed-placement.md) | A restated pause refused the hypervisor's recovery |
+| [refresh-token-deleted-in-outage.md](refresh-token-deleted-in-outage.md) | One 404 during a provider's outage deletes the refresh token |
+| [refresh-without-scope.md](refresh-without-scope.md) | The first renewal ends a login if the provider needs the scope again |
 | [refusals-outlast-overload.md](refusals-outlast-overload.md) | Refusals could outlast an overload without end |
 | [refused-connect-left-linger.md](refused-connect-left-linger.md) | A refused `connect` truncated the next command's output |
 | [refusing-backend-dropped.md](refusing-backend-dropped.md) | A published client waited for a silent backend while another one answered |
@@ -302,15 +311,19 @@
 | [second-pause-in-a-repair.md](second-pause-in-a-repair.md) | A second pause broke the repair of a BBR guest |
 | [second-signal-skips-close-records.md](second-signal-skips-close-records.md) | A gateway's second signal wrote no close records |
 | [service-listing-blocks-brokers.md](service-listing-blocks-brokers.md) | One member's `service list` blocked the brokers for every tenant |
+| [service-rule-hides-sessions.md](service-rule-hides-sessions.md) | An admin with a rule for a service listed none of its sessions |
 | [session-deletion-leaves-no-record.md](session-deletion-leaves-no-record.md) | `session delete` missed a moving session, and acted before its audit record |
+| [session-filter-compares-case.md](session-filter-compares-case.md) | `session list --vm` compared case |
 | [session-hours-outlast-the-session.md](session-hours-outlast-the-session.md) | Session hours were counted twice, or after the session's end |
 | [session-leaves-for-unhealthy-backends.md](session-leaves-for-unhealthy-backends.md) | A connecting session left a migrating backend for unhealthy ones |
 | [session-limit-serializes-accepts.md](session-limit-serializes-accepts.md) | With a session limit, a public port admitted one client for each round trip |
+| [session-listings-exhaust-descriptors.md](session-listings-exhaust-descriptors.md) | Session listings exhausted a control node's descriptors |
 | [session-stays-on-paused-backend.md](session-stays-on-paused-backend.md) | A connecting session never left a paused backend |
 | [short-log-drops-writes.md](short-log-drops-writes.md) | A single member with a damaged log dropped every write |
 | [short-suspension-keeps-sessions.md](short-suspension-keeps-sessions.md) | `--suspend` followed by `--resume` left the sessions open |
 | [sighup-ends-daemon.md](sighup-ends-daemon.md) | SIGHUP ended a daemon for good |
 | [signal-false-eof.md](signal-false-eof.md) | A signal to a job ended its truncated upload with EOF |
+| [signing-key-with-negative-serial.md](signing-key-with-negative-serial.md) | A signing key is dropped for its unused certificate |
 | [sleep-truncates-closed-reply.md](sleep-truncates-closed-reply.md) | A sleep of about six minutes truncated a reply whose server had closed |
 | [sleeping-client-misses-ca-replacement.md](sleeping-client-misses-ca-replacement.md) | A session whose client sleeps through a replacement of the CA never reattaches |
 | [slow-disk-stalls-migration.md](slow-disk-stalls-migration.md) | A slow disk stalled a libvirt migration |
@@ -360,6 +373,7 @@
 | [transfer-restarted-host-timeout.md](transfer-restarted-host-timeout.md) | Each transfer restarted the host timeout of a paused VM's session |
 | [udp-segment-refused.md](udp-segment-refused.md) | Messages were dropped where Linux refuses UDP_SEGMENT |
 | [unanswered-sessions-throttle-a-vm.md](unanswered-sessions-throttle-a-vm.md) | Unanswered sessions throttled a VM's other downloads |
+| [unassigned-scope-fails-login.md](unassigned-scope-fails-login.md) | A scope of another application fails every login |
 | [unknown-field-gives-unlimited-token.md](unknown-field-gives-unlimited-token.md) | `CreateToken` with the JSON field `allow` returned a token without limits |
 | [unreachable-public-address.md](unreachable-public-address.md) | A gateway without its public link, address or routes stayed in the DNS answers |
 | [unread-ticket-resets-upload.md](unread-ticket-resets-upload.md) | With `terminate` and TLS 1.3, a client that sent and closed without a read lost its request |

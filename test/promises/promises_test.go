@@ -38,8 +38,8 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// clusterSemaphore limits the concurrent clusters so that each gets two CPUs, which the time limits assume.
-var clusterSemaphore = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+// clusterSemaphore runs 12 clusters at once on 32 CPUs. The time limits assume two CPUs for each, and another package runs beside them.
+var clusterSemaphore = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/8))
 
 func allowParallelRun(t *testing.T) {
 	t.Parallel()

@@ -103,7 +103,7 @@ var safeguards = map[string]safeguard{
 	// A gateway admits with settings of any age.
 	"published_settings_age": {ruleOutage, []edit{{"cluster/feed/publications.go", "return ErrAccessUnconfirmed", "return nil"}}},
 	// A backup takes over the address, but resets no client.
-	"published_takeover_reset": {rulePublicReset, []edit{{"gateway/public/backup.go", ", connections: protected.takeConnections()}", "}"}}},
+	"published_takeover_reset": {rulePublicReset, []edit{{"gateway/public/backup.go", " connections: protected.takeConnections(),", ""}}},
 	"published_urgent_data":    {ruleBytes, []edit{{"gateway/clientleg/socket.go", "unix.SO_OOBINLINE, 1", "unix.SO_OOBINLINE, 0"}}},
 	// A guest's firewall drops the only kind of tickle that remains.
 	"tickle_syn": {ruleGuestReset, []edit{{"host/datapath/conntrack/reset.go", "IsSYN: isSYN}", "IsSYN: false}"}}},
