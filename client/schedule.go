@@ -65,6 +65,8 @@ type querySchedule struct {
 	isProxied bool
 	// roundAt is the time of the last round, and repeatedAt that of the last one with repeatsWitness.
 	roundAt, repeatedAt time.Duration
+	// roundCount is the number of changes of roundAt.
+	roundCount int
 	// roundSize is the number of witnesses that the round at roundAt would have asked without a budget.
 	roundSize int
 	// verdictAt is 0, or the earliest time at which a witness that does not hear the gateway expects the verdict.
@@ -117,6 +119,10 @@ func (schedule *querySchedule) planRound(now time.Duration, input roundInput) (n
 		schedule.verdictAt = 0
 	}
 	interval := input.timeout
+	if schedule.roundCount == 1 && input.answeredAt < schedule.roundAt {
+		// The timeout may be that of a congestion that has ended, and the first witness may have failed with the gateway.
+		interval = min(interval, retryInterval)
+	}
 	isRetry := schedule.hasMissingWitness && input.answeredAt < schedule.roundAt
 	if isRetry {
 		interval = max(interval, retryInterval)
@@ -159,7 +165,7 @@ func (schedule *querySchedule) planRound(now time.Duration, input roundInput) (n
 		schedule.repeatedAt = now
 	}
 	if next != (round{}) || isRetry {
-		schedule.roundAt = now
+		schedule.roundAt, schedule.roundCount = now, schedule.roundCount+1
 	}
 	return next
 }

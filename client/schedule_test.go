@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -129,5 +130,23 @@ func TestStrideReachesEveryWitness(t *testing.T) {
 		if len(indexes) != witnessCount {
 			t.Errorf("the stride reaches %d witnesses, expected %d", len(indexes), witnessCount)
 		}
+	}
+}
+
+// The timeout may be that of a congestion that has ended, and the first witness may have failed with the gateway.
+func TestOnlyTheFirstRetryIgnoresALongTimeout(t *testing.T) {
+	const start, timeout = verdictSilence, maxLatency
+	var (
+		schedule   querySchedule
+		roundTimes []time.Duration
+	)
+	input := roundInput{answeredAt: silenceThreshold, timeout: timeout, allowWitnesses: func(int) int { return 1 }}
+	for now := start; now < start+2*timeout; now += queryInterval {
+		if schedule.planRound(now, input).witnessCount > 0 {
+			roundTimes = append(roundTimes, now-start)
+		}
+	}
+	if expected := []time.Duration{0, retryInterval, retryInterval + timeout}; !slices.Equal(roundTimes, expected) {
+		t.Errorf("the rounds started after %v, expected %v", roundTimes, expected)
 	}
 }

@@ -84,6 +84,7 @@
 | [empty-and-octal-flags.md](empty-and-octal-flags.md) | `--allow ""` admitted every source, and `--port 0022` meant 18 |
 | [end-after-unsaved-arrival.md](end-after-unsaved-arrival.md) | A domain's end was missed after an unsaved or unseen arrival |
 | [end-in-post-copy-hangs-sessions.md](end-in-post-copy-hangs-sessions.md) | A domain that ends during post-copy leaves its sessions hanging |
+| [ended-congestion-delays-a-reset.md](ended-congestion-delays-a-reset.md) | A congestion that had ended delayed a reset |
 | [ended-login-keeps-standby-tickets.md](ended-login-keeps-standby-tickets.md) | A login that a renewal had ended still opened sessions |
 | [ended-port-quarantine-repeats.md](ended-port-quarantine-repeats.md) | A gateway repeated a public port's quarantine |
 | [ended-successor-holds-clients.md](ended-successor-holds-clients.md) | A gateway that had ended kept its failover clients waiting |
