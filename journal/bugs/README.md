@@ -186,6 +186,7 @@
 | [member-with-hung-disk-counts-as-running.md](member-with-hung-disk-counts-as-running.md) | A member whose disk hangs counts as running, and the others stop or cannot start |
 | [message-lost-before-local-reset.md](message-lost-before-local-reset.md) | `forward` lost the message before a local reset |
 | [migration-after-missed-placement.md](migration-after-missed-placement.md) | A migration right after a placement stranded the VM |
+| [migration-drops-closed-record.md](migration-drops-closed-record.md) | A migration dropped the replay record of a session whose guest had closed |
 | [missed-end-of-a-domain.md](missed-end-of-a-domain.md) | A domain's end was missed right after its start, or during a migration |
 | [move-without-grants.md](move-without-grants.md) | A move was unprovable after a restart of every node |
 | [moved-passthrough-sessions-uncounted.md](moved-passthrough-sessions-uncounted.md) | After an upgrade in place, moved `passthrough` sessions counted for no backend |

@@ -55,3 +55,21 @@ func TestConnectionWithAnUnansweredFINStaysForItsReset(t *testing.T) {
 		}
 	}
 }
+
+// The client may still lack the guest's last bytes, or the result.
+func TestRemoveClosedKeepsAConnectionThatAllowsFailover(t *testing.T) {
+	table := newFailoverTable()
+	key := table.claim.Connection
+	table.TrackSYN(key, 9)
+	table.TrackOutbound(key, header.TCPFlagFin)
+	table.TrackGuestSequence(key, 1, 2, time.Second)
+	table.TrackInbound(key, lostHolder, header.TCPFlagFin)
+	table.RemoveClosed(time.Minute)
+	if count := len(table.EncodeReplays(time.Minute)); count != 1 {
+		t.Errorf("the handoff has %d replay records, expected 1", count)
+	}
+	table.ApplyReplayNotice(lostHolder, table.claim, true)
+	if table.RemoveClosed(time.Minute); table.Len() != 0 {
+		t.Errorf("%d connections remain after the session's end, expected 0", table.Len())
+	}
+}

@@ -305,10 +305,10 @@ func (table *Table) Sweep() (tickles []Tickle) {
 }
 
 // RemoveClosed removes the connections that this host has seen from their SYN to both FINs, and
-// whose guest sent its FIN before the time finishedBefore. Sweep would remove them later.
+// whose guest sent its FIN before the time finishedBefore, unless they allow failover. Sweep would remove them later.
 func (table *Table) RemoveClosed(finishedBefore time.Duration) {
-	maps.DeleteFunc(table.entries, func(_ Key, value entry) bool {
-		return value.hasEnded() && value.initialSequence != 0 && value.guestSentAt < finishedBefore
+	maps.DeleteFunc(table.entries, func(key Key, value entry) bool {
+		return value.hasEnded() && value.initialSequence != 0 && value.guestSentAt < finishedBefore && table.findFailoverRecord(key) == nil
 	})
 }
 
