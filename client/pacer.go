@@ -55,6 +55,11 @@ func (pacer *pacer) recordLatency(latency time.Duration) {
 	defer pacer.mutex.Unlock()
 	now := readClock()
 	pacer.decayedAt = max(pacer.decayedAt, now+latencyDecayFactor*min(latency, maxLatency))
+	pacer.setLastLatency(latency, now)
+}
+
+// setLastLatency requires the mutex.
+func (pacer *pacer) setLastLatency(latency, now time.Duration) {
 	// A queue delays later requests too. A node that was frozen or starting delays only its own, and answers the newest promptly.
 	if startedAt := now - latency; startedAt >= pacer.lastStartedAt {
 		pacer.lastLatency, pacer.lastStartedAt, pacer.lastAnsweredAt = min(latency, maxLatency), startedAt, now
@@ -67,7 +72,18 @@ func (pacer *pacer) recordHandshake(socket net.Conn, duration time.Duration) {
 	if duration < singleSYNTimeout {
 		pacer.recordLatency(duration)
 	} else if roundTrip := getRoundTrip(socket); roundTrip >= queryInterval {
-		pacer.recordLatency(roundTrip)
+		pacer.recordSlowHandshake(roundTrip)
+	}
+}
+
+// recordSlowHandshake takes a roundTrip that includes either a queue or an outage, since a repeated SYN-ACK echoes the
+// timestamp of the first SYN. So it counts only until a newer request is answered, and does not delay the next poll.
+func (pacer *pacer) recordSlowHandshake(roundTrip time.Duration) {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	pacer.setLastLatency(roundTrip, readClock())
+	for _, budget := range pacer.budgets {
+		budget.polledAt = 0
 	}
 }
 

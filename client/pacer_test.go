@@ -201,6 +201,27 @@ func TestPromptTCPAnswerLiftsTheLimitOnceDatagramsHaveStopped(t *testing.T) {
 	})
 }
 
+func TestSlowHandshakeDelaysPollsOnlyIfTheNextAnswerIsLate(t *testing.T) {
+	const roundTrip = 3 * time.Second
+	for latency, expected := range map[time.Duration]bool{time.Millisecond: true, roundTrip: false} {
+		runSubtestInBubble(t, latency.String(), func(t *testing.T) {
+			pacer := Options{}.withDefaults().pacer
+			budget := pacer.getBudget(testIncarnation)
+			time.Sleep(roundTrip)
+			budget.allowPoll(0)
+			pacer.recordSlowHandshake(roundTrip)
+			if first, second := budget.allowPoll(0), budget.allowPoll(0); !first || second {
+				t.Errorf("allowPoll returned %t and %t after the handshake, expected true and false", first, second)
+			}
+			time.Sleep(latency)
+			pacer.recordLatency(latency)
+			if actual := budget.allowPoll(0); actual != expected {
+				t.Errorf("allowPoll returned %t after the answer, expected %t", actual, expected)
+			}
+		})
+	}
+}
+
 // The change cancels a running attempt, which may end only after the poll was planned.
 func TestRouteChangeStartsAPollDuringAnAttempt(t *testing.T) {
 	const now = time.Minute
