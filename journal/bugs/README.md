@@ -130,6 +130,7 @@
 | [guest-flood.md](guest-flood.md) | Guests without a session stalled other tenants |
 | [guest-fragmentation-needed.md](guest-fragmentation-needed.md) | A guest's ICMP "fragmentation needed" was ignored |
 | [handoff-without-epoch.md](handoff-without-epoch.md) | Pause returned a handoff with epoch 0 |
+| [handshake-across-an-outage-delays-polls.md](handshake-across-an-outage-delays-polls.md) | After an outage of the downlink, sessions stalled for 4 s more |
 | [handshake-after-one-way-cut.md](handshake-after-one-way-cut.md) | A handshake waited for gVisor's next SYN-ACK |
 | [health-checks-use-up-ports.md](health-checks-use-up-ports.md) | One tenant's health checks used up a gateway's ports |
 | [heartbeats-postpone-reset.md](heartbeats-postpone-reset.md) | A gateway's own heartbeats postponed a guest's reset |
