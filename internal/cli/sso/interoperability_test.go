@@ -233,11 +233,21 @@ func TestScopeOfTheGroups(t *testing.T) {
 
 func TestRefreshScopesAreTheGrantedOnes(t *testing.T) {
 	for stated, expected := range map[string]string{
-		"": "openid offline_access groups", "offline_access openid": "offline_access openid", "openid groups": "", "offline_access groups": "",
+		"": "openid offline_access groups", "groups offline_access openid": "groups offline_access openid",
+		"offline_access openid": "", "openid groups": "", "offline_access groups": "",
 	} {
 		token := (&oauth2.Token{}).WithExtra(url.Values{"scope": {stated}})
 		if actual := strings.Join(selectRefreshScopes(token, []string{"openid", "offline_access", "groups"}), " "); actual != expected {
 			t.Errorf("the answer's scope %q gives %q, expected %q", stated, actual, expected)
+		}
+	}
+}
+
+func TestRefreshDoesNotDropTheScopeOfTheGroups(t *testing.T) {
+	token := (&oauth2.Token{}).WithExtra(url.Values{"scope": {"openid"}})
+	for scope, expected := range map[string]string{"groups": "", "profile": "", "email": "openid"} {
+		if actual := strings.Join(selectRefreshScopes(token, []string{"openid", scope}), " "); actual != expected {
+			t.Errorf("an answer without scope %q gives %q, expected %q", scope, actual, expected)
 		}
 	}
 }
