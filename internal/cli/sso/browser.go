@@ -3,12 +3,15 @@ package sso
 import (
 	"context"
 	"crypto/rand"
+	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -35,13 +38,28 @@ func (provider *Provider) AuthorizeInBrowser(ctx context.Context, port uint16, o
 			return grant, err
 		}
 		// OpenID Connect Core, section 11, lets a provider ignore offline_access without this prompt. Others would show a page at each login.
-		consentCtx, cancel := context.WithTimeout(ctx, consentTimeout)
+		consentCtx, cancel := context.WithTimeout(ctx, computeConsentTimeout(grant.IDToken))
 		defer cancel()
 		if consented, err := runCodeFlow(consentCtx, config, port, open, oauth2.SetAuthURLParam("prompt", "consent")); err == nil {
 			return consented, nil
 		}
 		return grant, ctx.Err()
 	})
+}
+
+// computeConsentTimeout limits consentTimeout to half of the lifetime of idToken. Only the broker verifies that token.
+func computeConsentTimeout(idToken string) time.Duration {
+	var claims struct {
+		IssuedAt  float64 `json:"iat"`
+		ExpiresAt float64 `json:"exp"`
+	}
+	_, rest, _ := strings.Cut(idToken, ".")
+	encoded, _, _ := strings.Cut(rest, ".")
+	payload, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err != nil || json.Unmarshal(payload, &claims) != nil {
+		return consentTimeout
+	}
+	return time.Duration(min((claims.ExpiresAt-claims.IssuedAt)/2, consentTimeout.Seconds()) * float64(time.Second))
 }
 
 func runCodeFlow(ctx context.Context, config oauth2.Config, port uint16, open func(location string), options ...oauth2.AuthCodeOption) (Grant, error) {

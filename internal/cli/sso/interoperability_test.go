@@ -2,6 +2,7 @@ package sso
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -249,5 +250,23 @@ func TestRefreshDoesNotDropTheScopeOfTheGroups(t *testing.T) {
 		if actual := strings.Join(selectRefreshScopes(token, []string{"openid", scope}), " "); actual != expected {
 			t.Errorf("an answer without scope %q gives %q, expected %q", scope, actual, expected)
 		}
+	}
+}
+
+func TestConsentEndsBeforeTheIDTokenExpires(t *testing.T) {
+	// The times are far from this machine's clock, which must not matter.
+	idToken := "h." + base64.RawURLEncoding.EncodeToString([]byte(`{"iat":4000000000,"exp":4000000001}`)) + ".s"
+	ctx, cancel := context.WithTimeout(answerFunc(func(*http.Request) (int, string) {
+		return http.StatusOK, fmt.Sprintf(`{"access_token":"a","id_token":%q}`, idToken)
+	}).newContext(t), consentTimeout/3)
+	defer cancel()
+	approve := newBrowser(func(url.Values) string { return "code=online" })
+	grant, err := discoverProvider(t, `"scopes_supported":["offline_access"]`).AuthorizeInBrowser(ctx, 0, func(location string) {
+		if !strings.Contains(location, "prompt=consent") {
+			approve(location)
+		}
+	})
+	if err != nil || grant.IDToken != idToken {
+		t.Errorf("the grant is %+v with error %v, expected the first ID token", grant, err)
 	}
 }
