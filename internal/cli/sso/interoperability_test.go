@@ -2,6 +2,7 @@ package sso
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -233,11 +234,39 @@ func TestScopeOfTheGroups(t *testing.T) {
 
 func TestRefreshScopesAreTheGrantedOnes(t *testing.T) {
 	for stated, expected := range map[string]string{
-		"": "openid offline_access groups", "offline_access openid": "offline_access openid", "openid groups": "", "offline_access groups": "",
+		"": "openid offline_access groups", "groups offline_access openid": "groups offline_access openid",
+		"offline_access openid": "", "openid groups": "", "offline_access groups": "",
 	} {
 		token := (&oauth2.Token{}).WithExtra(url.Values{"scope": {stated}})
 		if actual := strings.Join(selectRefreshScopes(token, []string{"openid", "offline_access", "groups"}), " "); actual != expected {
 			t.Errorf("the answer's scope %q gives %q, expected %q", stated, actual, expected)
 		}
+	}
+}
+
+func TestRefreshDoesNotDropTheScopeOfTheGroups(t *testing.T) {
+	token := (&oauth2.Token{}).WithExtra(url.Values{"scope": {"openid"}})
+	for scope, expected := range map[string]string{"groups": "", "profile": "", "email": "openid"} {
+		if actual := strings.Join(selectRefreshScopes(token, []string{"openid", scope}), " "); actual != expected {
+			t.Errorf("an answer without scope %q gives %q, expected %q", scope, actual, expected)
+		}
+	}
+}
+
+func TestConsentEndsBeforeTheIDTokenExpires(t *testing.T) {
+	// The times are far from this machine's clock, which must not matter.
+	idToken := "h." + base64.RawURLEncoding.EncodeToString([]byte(`{"iat":4000000000,"exp":4000000001}`)) + ".s"
+	ctx, cancel := context.WithTimeout(answerFunc(func(*http.Request) (int, string) {
+		return http.StatusOK, fmt.Sprintf(`{"access_token":"a","id_token":%q}`, idToken)
+	}).newContext(t), consentTimeout/3)
+	defer cancel()
+	approve := newBrowser(func(url.Values) string { return "code=online" })
+	grant, err := discoverProvider(t, `"scopes_supported":["offline_access"]`).AuthorizeInBrowser(ctx, 0, func(location string) {
+		if !strings.Contains(location, "prompt=consent") {
+			approve(location)
+		}
+	})
+	if err != nil || grant.IDToken != idToken {
+		t.Errorf("the grant is %+v with error %v, expected the first ID token", grant, err)
 	}
 }
