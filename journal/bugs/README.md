@@ -46,6 +46,7 @@
 | [connect-socket-false-eof.md](connect-socket-false-eof.md) | `connect` on a TCP socket turned resets into EOF |
 | [connect-takes-silence-for-a-close.md](connect-takes-silence-for-a-close.md) | `connect` reset a half-closed guest that still read, and exited with 0 |
 | [connection-after-qemu-offer.md](connection-after-qemu-offer.md) | A QEMU guest kept a dead gateway's connection that was opened after the offer |
+| [consent-outlasts-id-token.md](consent-outlasts-id-token.md) | A browser login fails if the consent page outlasts the ID token |
 | [control-path-too-long.md](control-path-too-long.md) | The scoped `ControlPath` could be too long |
 | [cookie-request-before-unread-abort.md](cookie-request-before-unread-abort.md) | A request is read twice before the agent has read the guest's abort |
 | [cookie-request-repeats.md](cookie-request-repeats.md) | A guest with SYN cookies read one request several times |
@@ -247,6 +248,7 @@
 | [recorder-stalls.md](recorder-stalls.md) | The independent check counted its own delays as stalls |
 | [records-displace-connections.md](records-displace-connections.md) | The agent's records of ended connections displaced the live ones |
 | [recovery-after-missed-placement.md](recovery-after-missed-placement.md) | A restated pause refused the hypervisor's recovery |
+| [refresh-drops-scope-of-groups.md](refresh-drops-scope-of-groups.md) | The first renewal ends a login if the provider's answer omits the scope of the groups |
 | [refresh-token-deleted-in-outage.md](refresh-token-deleted-in-outage.md) | One 404 during a provider's outage deletes the refresh token |
 | [refresh-without-scope.md](refresh-without-scope.md) | The first renewal ends a login if the provider needs the scope again |
 | [refusals-outlast-overload.md](refusals-outlast-overload.md) | Refusals could outlast an overload without end |
