@@ -193,3 +193,5 @@ By reading, of the tests that had changed up to 0.2.0. Three changes had hidden 
 A script for the stall after a series of pauses on a long route was meant as the expected failure of the long routes. It reached 1.6 s, and 2.1 s once on busy cores, so it shows nothing reliably and was not kept.
 
 The tests that changed with the fixes to revocations were read separately. One was weaker: `rules_test.go` no longer expects a revocation for a token that is gone. A gateway of 0.2.0 needs that record, so `user revoke` leaves such a session open there. To restore it, the command would have to list the sessions again, which [the design](revocation-predicates.md) removed, and only for older programs. It is an upgrade step instead.
+
+`test/knownbugs` used to accept any race that did not show. It now repeats one up to six times, and requires its symptom. Two older cases, of one client in 300,000 and one in 8,000, did not show in six runs each on busy cores. They keep the former rule.

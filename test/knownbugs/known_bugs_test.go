@@ -2,6 +2,7 @@
 //
 // A script exits with 1 and a last line "BUG: symptom" if its bug shows, with 0 if not, and with 2 if
 // its setup fails. CONTROL=1 leaves the trigger out. A race is repeated until it shows, within a bound.
+// A rare one shows in too few runs for that, so it runs once and may pass.
 // The fix of a bug replaces its script with a Go test.
 package knownbugs
 
@@ -38,6 +39,7 @@ type knownBug struct {
 	// command is a script, after any environment variables.
 	command []string
 	isRace  bool
+	isRare  bool
 	symptom *regexp.Regexp
 }
 
@@ -66,17 +68,18 @@ func TestKnownBugsStillShow(t *testing.T) {
 
 func TestOnlyTheSymptomIsExpected(t *testing.T) {
 	for _, test := range []struct {
-		status     int
-		output     string
-		isAccepted bool
+		status             int
+		output             string
+		isRare, isAccepted bool
 	}{
-		{1, "step\nBUG: it hangs\n", true},
-		{1, "BUG: it crashes", false},
-		{1, "Traceback: it hangs", false},
-		{2, "BUG: it hangs", false},
-		{0, "OK", false},
+		{1, "step\nBUG: it hangs\n", false, true},
+		{1, "BUG: it crashes", true, false},
+		{1, "Traceback: it hangs", true, false},
+		{2, "BUG: it hangs", true, false},
+		{0, "OK", false, false},
+		{0, "OK", true, true},
 	} {
-		bug := knownBug{symptom: regexp.MustCompile("hangs")}
+		bug := knownBug{isRare: test.isRare, symptom: regexp.MustCompile("hangs")}
 		if err := bug.checkResult(test.status, test.output); (err == nil) != test.isAccepted {
 			t.Errorf("checkResult returned %v for %+v", err, test)
 		}
@@ -117,6 +120,7 @@ func (bug knownBug) repeatRace(t *testing.T, run func() (int, string)) (status i
 func (bug knownBug) checkResult(status int, output string) error {
 	symptom, hasBug := strings.CutPrefix(getLastLine(output), "BUG: ")
 	switch {
+	case status == 0 && bug.isRare:
 	case status == 0:
 		return fmt.Errorf("%v passed; if its bug is fixed, replace it with a test and update the known issues", bug.command)
 	case status != 1 || !hasBug || !bug.symptom.MatchString(symptom):
@@ -143,7 +147,7 @@ func loadKnownBugs(t *testing.T) (bugs []knownBug) {
 		if len(fields) != 3 {
 			t.Fatalf("line %q has %d fields, expected 3", line, len(fields))
 		}
-		bugs = append(bugs, knownBug{strings.Fields(fields[0]), fields[1] == "race", regexp.MustCompile(fields[2])})
+		bugs = append(bugs, knownBug{strings.Fields(fields[0]), fields[1] == "race", fields[1] == "rare", regexp.MustCompile(fields[2])})
 	}
 	return bugs
 }
