@@ -77,3 +77,7 @@ Pacing those transfers is the next thing to try. The kernel's round trip of the 
 ## Clients that share one core are not fixed
 
 5,000 users with failover share one core, and need 10 s of it. In the one complete run, on a core that other work used too, 2,506 sessions were lost and 1,767 still waited after 75 s. The clients sent 2,500 to 3,500 queries a second throughout, probably for the search after each failed handshake. The prototype lost none, and it scaled the handshakes' timeouts. That was tried, together with later hedges during the brokers' backoff. Four of four runs then did not open the 5,000 sessions in time, against none of two without. The cause was not traced, and both changes were undone.
+
+## After the merge with the other fixes
+
+One run each, on six cores while the machine's load was about 100: the outages of 760 and of 300 users ended after 8 and 2.5 s. The NAT's reset of 1,000 users took 11.5 s and lost two sessions. The 1,500 dials took 57 s. A gateway at its descriptor limit lost 113 of 3,470 sessions, and none without that limit.

@@ -381,3 +381,21 @@ Three runs of `storm.yaml` at d1116cf1 on an idle machine with 32 cores, without
 | Stall maximum at that rate, ms | 78; 41; 72 |
 | Gateway and host µs per message | 78 and 86; 74 and 79; 75 and 82 |
 | Gateway memory per session, KiB | 15.8; 15.8; 15.9 |
+
+## The cost of the fixes after 0.2.0
+
+f6d57deb and e14f2d4c, in turn, three runs each with `--runs 1`, on 32 otherwise idle cores. The virtual CPUs waited 3, 20 and 4 s in the first one's runs, and 42, 1 and 13 s in the second's, so differences below about 10% of CPU time are not resolved.
+
+| | 0.2.0 | With the fixes |
+| --- | --- | --- |
+| `stall_p99`, ms | 12.8, 20.1, 9.6 | 13.5, 10.0, 10.5 |
+| The cell "50 ms, late" | 6.2, 6.5, 5.6 | 9.1, 8.3, 7.8 |
+| `session_mix`, gateway µs per message | 37.1, 41.1, 35.6 | 40.8, 32.9, 39.3 |
+| `round_trips` per CPU-second | 44,700, 39,500, 44,500 | 40,000, 42,200, 56,400 |
+| `setup` per CPU-second | 1,400, 1,530, 1,345 | 1,120, 1,321, 1,427 |
+| `memory`, KiB per session | 11.7, 12.0, 11.9 | 12.4, 12.7, 12.3 |
+| `bulk_upload`, Gbit/s per core | 7.9, 9.3, 7.6 | 7.5, 8.4, 8.2 |
+| `bulk_download`, Gbit/s per core | 6.7, 7.0, 6.7 | 5.5, 7.1, 6.8 |
+| `connect_start`, ms | 13.6, 13.8, 15.7 | 15.7, 15.1, 13.4 |
+
+A session takes 0.5 KiB more, which fits the record that [revocations](revocation-predicates.md) keep for it. One stall cell is worse, and four of the other nine are better than the earlier range, so that is probably noise. The other rows were not measured.
