@@ -228,6 +228,9 @@ func (s *transferSimulation) storeRecovered(gateway *adopter, session *transferr
 				if hadTombstone {
 					totals.byTombstone++
 				}
+				if gateway.isAlive() && !s.isCalm && s.random.IntN(8) == 0 {
+					s.endAdopter(gateway, 0) // Another successor's commit for the previous term may still be on its way.
+				}
 			}
 			return result
 		}, decide)
