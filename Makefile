@@ -23,11 +23,12 @@ bench: $(if $(BENCH_BIN),,build)
 	$(TOOLS)/bench --bin "$${BENCH_BIN:-bin}" --report "$${BENCH_REPORT:-}" $(BENCH_FLAGS)
 
 # The packages in test/ start clusters and check real deadlines, so each one gets about 16 cores.
-# test/knownbugs divides all cores among its scripts, so it runs alone.
+# test/promises and test/published saturate the cores together, and test/knownbugs divides all cores among its scripts, so these run alone.
 CORE_COUNT = $(shell nproc)
 test: lint
+	go test -race -timeout 30m -p 1 ./test/promises ./test/published
 	go test -race -timeout 30m -p $$(( $(CORE_COUNT) / 8 + 1 )) $$(go list ./... | grep -v /ovgate/test/)
-	go test -race -timeout 60m -p $$(( ($(CORE_COUNT) + 15) / 16 )) $$(go list ./test/... | grep -v /knownbugs)
+	go test -race -timeout 60m -p $$(( ($(CORE_COUNT) + 15) / 16 )) $$(go list ./test/... | grep -Ev '/(knownbugs|promises|published)$$')
 	go test -timeout 60m ./test/knownbugs
 
 # Runs each fuzz target for FUZZ_TIME. By default, Go minimizes every new input for up to a minute and executes nothing else meanwhile.

@@ -188,7 +188,7 @@ By reading, of the tests that had changed up to 0.2.0. Three changes had hidden 
 | --- | --- |
 | P3's 5 s began only with a quorum that ran for 3.5 s, also for the clients of a killed process. | [They count from the kill again](bugs/quorum-ends-before-the-verdict.md). |
 | After a failed rehearsal, `zone-loss.yaml` let 1% instead of 80% of its clients reconnect at once, spread the others over 90 s, and lost its limit on the reconnect time. | All three are restored. The slow variant is `zone-loss-slow-return.yaml`. The restored one has not run at full size. |
-| The extended clusters of `test/promises` were outside CI. | Five now run by default. The long routes, and the changes of the MTU and delay, still need `-extended`. |
+| The extended clusters of `test/promises` were outside CI. | Not corrected. Five were added, and [taken out again](bugs/extended-clusters-fail-beside-others.md). |
 
 A script for the stall after a series of pauses on a long route was meant as the expected failure of the long routes. It reached 1.6 s, and 2.1 s once on busy cores, so it shows nothing reliably and was not kept.
 

@@ -95,6 +95,7 @@
 | [equal-mac-refuses-deletion.md](equal-mac-refuses-deletion.md) | Another guest's MAC address refuses a deletion |
 | [evacuated-guest-misses-its-reset.md](evacuated-guest-misses-its-reset.md) | A guest that leaves a host whose agent is down is not reset after a second migration |
 | [expired-token-audit-names-nobody.md](expired-token-audit-names-nobody.md) | The audit record of a request with an expired token named nobody |
+| [extended-clusters-fail-beside-others.md](extended-clusters-fail-beside-others.md) | Three extended clusters fail in a full test run (open) |
 | [external-restore-unnoticed.md](external-restore-unnoticed.md) | A quick restore of an external etcd went unnoticed |
 | [failed-session-holds-up-drain.md](failed-session-holds-up-drain.md) | A vanished client held up a drain beyond the client timeout |
 | [failed-start-closes-public-ports.md](failed-start-closes-public-ports.md) | A gateway in a restart loop closed the other's public ports |

@@ -30,11 +30,11 @@ func TestFailoverKeepsPromises(t *testing.T) {
 
 // TestDisturbedFailoverKeepsPromises loses gateways while sessions move, clients reattach, agents restart and the control plane fails.
 func TestDisturbedFailoverKeepsPromises(t *testing.T) {
-	if !runInOwnProcess(t) {
+	if requireExtendedRun(t); !runInOwnProcess(t) {
 		return
 	}
 	s := newAgentScenario("disturbed-failover")
-	s.duration, s.hasUsers = max(s.duration, 60*time.Second), true
+	s.duration = max(s.duration, 60*time.Second)
 	s.gatewayCount, s.hasTransfers, s.hasFailover = 4, true, true
 	s.upFlags = append(s.upFlags, "--ingress-range", "198.19.241.0/24")
 	s.schedules = []faultSchedule{

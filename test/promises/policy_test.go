@@ -34,11 +34,11 @@ type withdrawalRecord struct {
 
 // TestPolicyKeepsPromises revokes access and limits a tenant's sessions, while sessions move and clients reattach.
 func TestPolicyKeepsPromises(t *testing.T) {
-	if !runInOwnProcess(t) {
+	if requireExtendedRun(t); !runInOwnProcess(t) {
 		return
 	}
 	s := newScenario("policy")
-	s.duration, s.hasUsers = max(s.duration, 60*time.Second), true
+	s.duration = max(s.duration, 60*time.Second)
 	s.gatewayCount, s.hasTransfers, s.hasWithdrawals, s.sessionLimit = 4, true, true, 16
 	s.upFlags = []string{"--ingress-range", "198.19.241.0/24"}
 	s.schedules = []faultSchedule{

@@ -18,7 +18,7 @@ var (
 	duration        = flag.Duration("duration", 0, "minimum length of a run, which otherwise injects each fault once")
 	vmCount         = flag.Int("vms", 6, "number of VMs")
 	clientCount     = flag.Int("clients", 32, "number of concurrent sessions")
-	isExtended      = flag.Bool("extended", false, "add separate users to every cluster, changes of the network's MTU and delay, and the cluster with long routes")
+	isExtended      = flag.Bool("extended", false, "add separate users to every cluster, changes of the network's MTU and delay, and further clusters")
 	outputDirectory = flag.String("output", "", "existing `directory` for the recorded histories and the nodes' logs")
 	historyPath     = flag.String("history", "", "recorded history `file` that TestSavedHistory checks")
 )
@@ -38,8 +38,8 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// clusterSemaphore runs 12 clusters at once on 32 CPUs. The time limits assume two CPUs for each, and another package runs beside them.
-var clusterSemaphore = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/8))
+// clusterSemaphore limits the concurrent clusters so that each gets two CPUs, which the time limits assume.
+var clusterSemaphore = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
 func allowParallelRun(t *testing.T) {
 	t.Parallel()

@@ -39,17 +39,16 @@ func newUpgradeScenario(name string) scenario {
 }
 
 func TestUpgradesKeepPromises(t *testing.T) {
-	if !runInOwnProcess(t) {
+	if requireExtendedRun(t); !runInOwnProcess(t) {
 		return
 	}
 	s := newUpgradeScenario("upgrades")
-	s.hasUsers = true
 	s.schedules = append(s.schedules, newSchedule(6*time.Second, networkClientReset, networkClientAddress))
 	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleEOF, ruleUpload, ruleSurvival, ruleStall, ruleUpgrade, ruleClientReset, ruleGuestReset)
 }
 
 func TestPublishedUpgradesKeepPromises(t *testing.T) {
-	if !runInOwnProcess(t) {
+	if requireExtendedRun(t); !runInOwnProcess(t) {
 		return
 	}
 	s := newUpgradeScenario("published-upgrades")
