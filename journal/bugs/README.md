@@ -275,6 +275,7 @@
 | [replaced-ingress-range.md](replaced-ingress-range.md) | A replaced ingress range ended sessions, and put their bytes on the bridge |
 | [replaced-member-has-no-gateways.md](replaced-member-has-no-gateways.md) | A member at a new address heard no gateway |
 | [replaced-process-admits-after-drain.md](replaced-process-admits-after-drain.md) | A replaced process started sessions after a drain had returned |
+| [replugged-test-device-is-busy.md](replugged-test-device-is-busy.md) | A test gave QEMU a TAP device that was still open |
 | [reserved-port-held-by-a-fork.md](reserved-port-held-by-a-fork.md) | A test's reserved port was still in use |
 | [reset-after-a-local-handshake.md](reset-after-a-local-handshake.md) | A published client on the gateway's machine was reset after its handshake (open) |
 | [reset-during-upgrade-in-place.md](reset-during-upgrade-in-place.md) | A connection reset during an upgrade in place ended sessions that the new process had |

@@ -116,12 +116,22 @@ func (s *site) requireNoAgentFrame(t *testing.T, device *os.File) {
 
 // requireRepluggedInterface gives the guest a persistent device with the attached name, and checks that the session continues.
 func (s *scenario) requireRepluggedInterface(t *testing.T) {
+	s.waitForFreeDevice(t)
 	s.runScript(t, s.guest.host.namespace, `ip link show $1 || ip tuntap add $1 mode tap`, s.guest.tap)
 	s.replugInterface(t)
 	s.session.waitForEcho(t, time.Now())
 }
 
+// waitForFreeDevice waits until the guest's TAP device is missing or has no holder. A process that a
+// parallel test is starting keeps a copy of each closed descriptor until its exec.
+func (s *scenario) waitForFreeDevice(t *testing.T) {
+	waitForSuccess(t, func() *exec.Cmd {
+		return s.newCommand(s.guest.host.namespace, "sh", "-c", `! ip link show "$1" | grep LOWER_UP`, "sh", s.guest.tap)
+	})
+}
+
 func (s *scenario) replugInterface(t *testing.T) {
+	s.waitForFreeDevice(t)
 	s.guest.execute(t, "netdev_add", `"type": "tap", "id": "net0", "script": "no", "downscript": "no", "ifname": "`+s.guest.tap+`"`)
 	s.runScript(t, s.guest.host.namespace, `ip link set $1 up master br0`, s.guest.tap)
 	s.guest.execute(t, "device_add", `"driver": "virtio-net-pci", "id": "nic0", "netdev": "net0", "romfile": "", "mac": "`+guestMAC+`"`)
