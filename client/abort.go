@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -144,7 +143,7 @@ func (c *connection) deliverEnd() {
 	conn, options := c.session, &c.session.monitor.options
 	ctx, cancel := context.WithTimeout(conn.client.lifetime, max(options.idleClientTimeout, model.IdleClientTimeout))
 	defer cancel()
-	search := &searcher{monitor: conn.monitor, budget: conn.monitor.getBudget(conn.holder.Load().incarnation), firstSeedCount: seedCount}
+	search := &searcher{monitor: conn.monitor, budget: conn.monitor.getBudget(conn.holder.Load().incarnation), firstSeedCount: seedCount, getTimeout: conn.monitor.getLastTimeout}
 	var firstDenialAt time.Duration
 	for backoff := time.Second; ctx.Err() == nil; backoff = min(2*backoff, maxAbortBackoff) {
 		holder := conn.holder.Load()
@@ -171,7 +170,7 @@ func (c *connection) deliverEnd() {
 			continue
 		}
 		select {
-		case <-time.After(backoff/2 + rand.N(backoff/2)):
+		case <-time.After(backoff/2 + options.getJitter(backoff/2)):
 		case <-ctx.Done():
 		}
 	}

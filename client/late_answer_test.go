@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -84,13 +85,29 @@ func (fleet *fakeFleet) setWitnessSilence(silence time.Duration) {
 	}
 }
 
+// countPackets returns the number of packets that the client sends in 20 s of a loop.
+func countPackets(t *testing.T, roundTrip time.Duration, options Options, startLoop func(*fakeFleet)) (count int64) {
+	const burstDuration, duration = 10 * time.Second, 20 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Hour) })
+		fleet, network := startLateFleet(t, 8, roundTrip, options)
+		fleet.transferLimit.Store(1)
+		startLoop(fleet)
+		time.Sleep(burstDuration)
+		network.packetCount.Store(0)
+		time.Sleep(duration)
+		count = network.packetCount.Load()
+	})
+	return count
+}
+
 // No fake gateway answers an Attach frame, so each loop runs until the end of the measurement.
-// That begins after the budget's burst, which precedes the first answer.
+// That begins after the budget's burst, which precedes the first answer. Each round trip gets the same jitter.
 func TestSendRateDoesNotRiseAsAnswersGetLater(t *testing.T) {
-	const ms, burstDuration, duration = time.Millisecond, 10 * time.Second, 20 * time.Second
+	const ms = time.Millisecond
 	for name, test := range map[string]struct {
 		startLoop func(fleet *fakeFleet)
-		// limit is the number of packets at a round trip of 40 ms. For a loop with jitter, it includes one further attempt.
+		// limit is the number of packets at a round trip of 40 ms.
 		limit int64
 	}{
 		"polls and witnesses": {func(fleet *fakeFleet) {
@@ -116,16 +133,19 @@ func TestSendRateDoesNotRiseAsAnswersGetLater(t *testing.T) {
 			fleet.gateways[7].isMute.Store(true)
 		}, 80},
 	} {
-		for _, roundTrip := range []time.Duration{40 * ms, 300 * ms, 600 * ms, 1500 * ms, 3000 * ms} {
-			runSubtestInBubble(t, name+"/"+roundTrip.String(), func(t *testing.T) {
-				fleet, network := startLateFleet(t, 8, roundTrip, Options{Failover: name == "failovers"})
-				fleet.transferLimit.Store(1)
-				test.startLoop(fleet)
-				time.Sleep(burstDuration)
-				network.packetCount.Store(0)
-				time.Sleep(duration)
-				if count := network.packetCount.Load(); count > test.limit {
-					t.Errorf("the client sent %d packets in %s, expected at most %d", count, duration, test.limit)
+		for _, jitterPercent := range []time.Duration{0, 50, 99} {
+			t.Run(fmt.Sprintf("%s/jitter %d%%", name, jitterPercent), func(t *testing.T) {
+				t.Parallel()
+				options := Options{Failover: name == "failovers", getJitter: func(limit time.Duration) time.Duration { return limit * jitterPercent / 100 }}
+				limit := test.limit
+				for index, roundTrip := range []time.Duration{40 * ms, 300 * ms, 600 * ms, 900 * ms, 1500 * ms, 3000 * ms} {
+					count := countPackets(t, roundTrip, options, test.startLoop)
+					if count > limit {
+						t.Errorf("the client sent %d packets at a round trip of %s, expected at most %d", count, roundTrip, limit)
+					}
+					if index == 0 {
+						limit = min(limit, count+packetsPerConnection) // A further connection may start within the measurement.
+					}
 				}
 			})
 		}

@@ -12,7 +12,7 @@ const (
 	// An answer's latency counts up to maxLatency, and decays to zero within latencyDecayFactor times its value.
 	maxLatency         = 4 * time.Second
 	latencyDecayFactor = 4
-	// The last answer's latency also counts for latencyLifetime, which spans the silence before a retry on a distant route.
+	// The last answer's latency also counts for latencyLifetime plus its value, which spans a TLS handshake and the silence before a retry.
 	latencyLifetime = 2 * silenceThreshold
 	// From a timeout of congestionTimeout on, the network counts as congested.
 	congestionTimeout = time.Second
@@ -66,10 +66,10 @@ func (pacer *pacer) setLastLatency(latency, now time.Duration) {
 	}
 }
 
-// recordHandshake takes the duration of socket's dial. If its SYN may have been repeated, only the kernel
-// knows which one was answered. A kernel's round trip below queryInterval may be that to a proxy.
+// recordHandshake takes the duration of socket's dial. If its SYN may have been repeated and no earlier sample explains
+// the duration, only the kernel knows which one was answered. A kernel's round trip below queryInterval may be that to a proxy.
 func (pacer *pacer) recordHandshake(socket net.Conn, duration time.Duration) {
-	if duration < singleSYNTimeout {
+	if duration < max(singleSYNTimeout, pacer.getTimeout()) {
 		pacer.recordLatency(duration)
 	} else if roundTrip := getRoundTrip(socket); roundTrip >= queryInterval {
 		pacer.recordSlowHandshake(roundTrip)
@@ -88,16 +88,23 @@ func (pacer *pacer) recordSlowHandshake(roundTrip time.Duration) {
 }
 
 // getTimeout returns the time within which an answer from any node is expected. It follows the newest request
-// that has been answered: twice its decayed latency, and for latencyLifetime at least a quarter more than that latency.
+// that has been answered: twice its decayed latency, and during its lifetime at least a quarter more than that latency.
 func (pacer *pacer) getTimeout() time.Duration {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
 	age := readClock() - pacer.lastAnsweredAt
 	timeout := 2 * max(pacer.lastLatency-age/latencyDecayFactor, 0)
-	if age < latencyLifetime {
+	if age < latencyLifetime+pacer.lastLatency {
 		return max(timeout, pacer.lastLatency*5/4)
 	}
 	return timeout
+}
+
+// getLastTimeout is getTimeout without the decay. It suits a loop whose backoff outlasts a sample, and for which no user waits.
+func (pacer *pacer) getLastTimeout() time.Duration {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	return 2 * pacer.lastLatency
 }
 
 // getPeakTimeout is at least twice the highest decayed latency. It applies to a silent gateway, whose own link may be

@@ -8,7 +8,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -57,17 +56,19 @@ type reattachment struct {
 }
 
 // deferReplacement gives a silent connection the time to deliver a late answer. An unanswered Attach frame counts as a failed attempt.
-func (state *reattachment) deferReplacement(now, timeout time.Duration, isAttaching bool) {
+// It requires the mutex.
+func (conn *Conn) deferReplacement(now, timeout time.Duration, isAttaching bool) {
 	if isAttaching {
-		timeout += state.increaseBackoff()
+		timeout += conn.increaseBackoff()
 	}
-	state.retryAt = max(state.retryAt, now+timeout)
+	conn.reattachment.retryAt = max(conn.reattachment.retryAt, now+timeout)
 }
 
-// increaseBackoff returns the next delay.
-func (state *reattachment) increaseBackoff() time.Duration {
+// increaseBackoff returns the next delay. It requires the mutex.
+func (conn *Conn) increaseBackoff() time.Duration {
+	state := &conn.reattachment
 	state.backoff = min(max(2*state.backoff, minBackoff), maxReattachBackoff)
-	return rand.N(state.backoff)
+	return conn.monitor.options.getJitter(state.backoff)
 }
 
 // needsReplacement requires the mutex.
@@ -113,7 +114,7 @@ func (conn *Conn) finishAttempt(err error) {
 		return
 	}
 	retryAfter, _ := admission.ParseRefusal(err)
-	state.retryAt = now + max(retryAfter, state.increaseBackoff())
+	state.retryAt = now + max(retryAfter, conn.increaseBackoff())
 	conn.mutex.Unlock()
 	conn.warnIfOverdue(err)
 }

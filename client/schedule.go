@@ -156,6 +156,9 @@ func (schedule *querySchedule) planRound(now time.Duration, input roundInput) (n
 	next.streamCount = next.witnessCount
 	if !schedule.isProxied {
 		next.streamCount = min(schedule.unansweredCount, next.witnessCount)
+		if now-schedule.roundAt < input.timeout-timerSlack {
+			next.streamCount = 0 // The answers to the last round are not yet overdue.
+		}
 		schedule.unansweredCount += next.witnessCount
 	}
 	if next.streamCount > 0 {

@@ -47,6 +47,8 @@ type searcher struct {
 	monitor *monitor
 	// budget is the holder's.
 	budget *queryBudget
+	// getTimeout returns the time within which an answer is expected.
+	getTimeout func() time.Duration
 	// terms has the highest term of each session's tombstones.
 	terms map[uint64]uint32
 	// responders has the endpoints of the gateways that have answered the last round.
@@ -77,7 +79,7 @@ func newCandidate(gateway *ovgatev1.GatewayAddress) *holder {
 
 // searchSessions runs beside a watch's queries. A session stays with the watch until a gateway proves that it has it.
 func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
-	search := &searcher{monitor: monitor, budget: watch.budget, onTransferCount: func(count uint64) {
+	search := &searcher{monitor: monitor, budget: watch.budget, getTimeout: monitor.getTimeout, onTransferCount: func(count uint64) {
 		monitor.mutex.Lock()
 		defer monitor.mutex.Unlock()
 		watch.transferCount = max(watch.transferCount, count)
@@ -193,7 +195,7 @@ func (conn *Conn) listSeeds() (seeds []string, gatewayCount int) {
 
 // runRound reports for each of ids whether all gateways deny it. It calls onFound, concurrently, as soon as a gateway has one.
 func (search *searcher) runRound(ctx context.Context, query frame.SessionQuery, seeds []string, ids []uint64, onFound func(index int, gateway *ovgatev1.GatewayAddress)) (denied []bool) {
-	search.timeout = max(search.timeout, queryTimeout, 2*search.budget.getTimeout())
+	search.timeout = max(search.timeout, queryTimeout, 2*search.getTimeout())
 	denied = make([]bool, len(ids))
 	if count := len(search.responders); count > 0 {
 		seeds = append([]string{search.responders[rand.N(count)]}, seeds...)
@@ -277,7 +279,7 @@ func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQue
 	}
 	var denyingWitnesses []uint64
 	askSeeds(search.firstSeedCount)
-	for ticks, tickCount := time.Tick(max(queryInterval, search.budget.getTimeout())), 1; pendingCount > 0; {
+	for ticks, tickCount := time.Tick(max(queryInterval, search.getTimeout())), 1; pendingCount > 0; {
 		select {
 		case list := <-results:
 			pendingCount--
@@ -377,7 +379,7 @@ func (search *searcher) exchangeSessionQuery(ctx context.Context, sessionQuery f
 	}
 	sendDatagram := func() *ovgatev1.SessionAnswer { return monitor.sendSessionDatagram(ctx, endpoint, encoded) }
 	startQuery(sendDatagram)
-	for delay, isFirst := max(minSearchDelay, search.budget.getTimeout()), true; pendingCount > 0; isFirst = false {
+	for delay, isFirst := max(minSearchDelay, search.getTimeout()), true; pendingCount > 0; isFirst = false {
 		select {
 		case answer = <-answers:
 			if pendingCount--; answer != nil {

@@ -8,7 +8,7 @@ The independent test of the system's limits put hundreds of separate clients beh
 
 Each `Client` has one pacer (`client/pacer.go`), which outlasts watches and dials.
 
-- **Latency.** A datagram's answer counts for 4 s, also after its watch. TCP handshakes and exchanges are samples too. If a SYN may have been repeated, the kernel's round trip counts [until the next answer](bugs/handshake-across-an-outage-delays-polls.md). A sample decays to zero within four times its value, and the newest counts for at least 5 s. An outage yields no sample.
+- **Latency.** A datagram's answer counts for 4 s, also after its watch. TCP handshakes and exchanges are samples too. If a SYN may have been repeated, the kernel's round trip counts [until the next answer](bugs/handshake-across-an-outage-delays-polls.md). A sample decays to zero within four times its value, and the newest counts for at least 5 s plus its value. An outage yields no sample.
 - **Two timeouts.** Polls and the replacement of a silent connection follow the highest recent sample. The witnesses' rounds and the searches follow the newest request that has an answer, so that [one late node](bugs/restarted-witnesses-delay-a-reset.md) delays no reset. The query at the verdict's expected time never waits.
 - **Budgets** for each incarnation: eight witnesses and then one a second, and the [earlier budget](queries-on-a-shared-link.md) for TCP. That now also applies behind a proxy. Only one dial of each kind repeats its SYN.
 - **No query beside a reattachment.** The gateway's first answer cancels the pending TCP queries, and postpones the witnesses by 2.5 s. A connection that is only silent gets 375 ms before the first witness, and 500 ms before the first poll.
@@ -69,7 +69,7 @@ Pacing those transfers is the next thing to try. The kernel's round trip of the 
 
 ## Cost
 
-- After a late answer, a session can continue up to twice that latency after its network's return. That ends within 5 s, or four times the latency.
+- After a late answer, a session can continue up to twice that latency after its network's return. That ends within 5 s plus the latency, or four times the latency.
 - A lost NAT mapping is noticed 250 ms later.
 - An unanswered datagram holds a descriptor for 4 s instead of 1 s.
 - While no broker answers, a `Dial` waits for up to 30 s, and fails at its own timeout.
