@@ -34,7 +34,8 @@ type fakeFleet struct {
 	transferLimit atomic.Uint64
 	hasSinglePage atomic.Bool
 	// transferCount is the first gateway's, in the answers to verdict queries.
-	transferCount atomic.Uint64
+	transferCount        atomic.Uint64
+	isTransferCountFinal atomic.Bool
 
 	mutex    sync.Mutex
 	verdicts map[uint64]*ovgatev1.Signed
@@ -133,6 +134,7 @@ func (gateway *fakeGateway) answerQuery(input []byte, _ net.Addr) []byte {
 	case isVerdictQuery:
 		encoded, _ := frame.EncodeVerdictAnswer(&ovgatev1.VerdictAnswer{
 			Incarnation: uint64(subject), Witness: gateway.incarnation, Verdict: fleet.verdicts[uint64(subject)], SilenceMs: gateway.silenceMs.Load(), TransferCount: fleet.transferCount.Load(),
+			IsTransferCountFinal: fleet.verdicts[uint64(subject)] != nil && fleet.isTransferCountFinal.Load(),
 		})
 		return frame.EncodeStreamAnswer(encoded)
 	case fleet.transferLimit.Load() != 0 && query.TransferLimit >= fleet.transferLimit.Load(), gateway.isCutOff.Load() && query.TransferLimit > 0:

@@ -208,6 +208,24 @@ func TestCongestionThatHasEndedDelaysNoRecovery(t *testing.T) {
 	})
 }
 
+// The gateway's last heartbeat leaves at its crash, and arrives half a round trip later.
+func TestResetOnASlowRouteNeedsNoSearch(t *testing.T) {
+	for _, roundTrip := range []time.Duration{900 * time.Millisecond, 1300 * time.Millisecond} {
+		runSubtestInBubble(t, roundTrip.String(), func(t *testing.T) {
+			fleet, _ := startLateFleet(t, 8, roundTrip, Options{})
+			start := time.Now()
+			fleet.gateways[0].isDown.Store(true)
+			fleet.transferLimit.Store(1)
+			fleet.isTransferCountFinal.Store(true)
+			time.Sleep(roundTrip / 2)
+			fleet.leg.send(encodeFrame(frame.TypeData, []byte{1}))
+			time.Sleep(verdictSilence - roundTrip/2)
+			fleet.gateways[0].issueVerdict(false)
+			fleet.requireGatewayLost(t, start, 5*time.Second)
+		})
+	}
+}
+
 // The witnesses of 0.2.0 report no count of transfers.
 func TestSearchAfterACrashFindsTheSessionOnASlowNetwork(t *testing.T) {
 	for _, roundTrip := range []time.Duration{300 * time.Millisecond, time.Second, 2 * time.Second} {
@@ -227,6 +245,7 @@ func TestSilenceEndsNoSessionAfterANewTransfer(t *testing.T) {
 			fleet.setTransferCount(7)
 			fleet.transferLimit.Store(0) // The witness's count is too old to end the search.
 			fleet.transferCount.Store(transferCount)
+			fleet.isTransferCountFinal.Store(transferCount > 7)
 			successor, start := fleet.gateways[2], time.Now()
 			successor.isMute.Store(true)
 			fleet.gateways[0].issueVerdict(false)

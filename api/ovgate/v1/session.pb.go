@@ -1030,8 +1030,10 @@ type VerdictAnswer struct {
 	HeartbeatCookie []byte `protobuf:"bytes,6,opt,name=heartbeat_cookie,json=heartbeatCookie,proto3" json:"heartbeat_cookie,omitempty"`
 	// The incarnation has begun at least this many transfers.
 	TransferCount uint64 `protobuf:"varint,7,opt,name=transfer_count,json=transferCount,proto3" json:"transfer_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only with a verdict: the incarnation has begun no further transfer, as is_below_transfer_limit would state.
+	IsTransferCountFinal bool `protobuf:"varint,8,opt,name=is_transfer_count_final,json=isTransferCountFinal,proto3" json:"is_transfer_count_final,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *VerdictAnswer) Reset() {
@@ -1111,6 +1113,13 @@ func (x *VerdictAnswer) GetTransferCount() uint64 {
 		return x.TransferCount
 	}
 	return 0
+}
+
+func (x *VerdictAnswer) GetIsTransferCountFinal() bool {
+	if x != nil {
+		return x.IsTransferCountFinal
+	}
+	return false
 }
 
 // SessionAnswer is the payload of the reply to a session query. Its gateways are the live incarnations that
@@ -1363,7 +1372,7 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\x0everdict_ca_pem\x18\x02 \x01(\fR\fverdictCaPem\x124\n" +
 	"\x16latest_revocation_unix\x18\x14 \x01(\x03R\x14latestRevocationUnix\x12$\n" +
 	"\rgateway_count\x18\xf5\x01 \x01(\rR\fgatewayCount\x12&\n" +
-	"\x0etransfer_count\x18\xb3\x03 \x01(\x04R\rtransferCount\"\x90\x02\n" +
+	"\x0etransfer_count\x18\xb3\x03 \x01(\x04R\rtransferCount\"\xc7\x02\n" +
 	"\rVerdictAnswer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12+\n" +
 	"\averdict\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\averdict\x12%\n" +
@@ -1372,7 +1381,8 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"silence_ms\x18\x05 \x01(\rR\tsilenceMs\x12)\n" +
 	"\x10heartbeat_cookie\x18\x06 \x01(\fR\x0fheartbeatCookie\x12%\n" +
-	"\x0etransfer_count\x18\a \x01(\x04R\rtransferCount\"\xc6\x02\n" +
+	"\x0etransfer_count\x18\a \x01(\x04R\rtransferCount\x125\n" +
+	"\x17is_transfer_count_final\x18\b \x01(\bR\x14isTransferCountFinal\"\xc6\x02\n" +
 	"\rSessionAnswer\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\x06R\awitness\x12%\n" +
 	"\x0egateway_digest\x18\x02 \x01(\x06R\rgatewayDigest\x12#\n" +

@@ -50,5 +50,9 @@ func TestWitnessStatesWhetherAGatewayHasTransferred(t *testing.T) {
 		if count := witness.buildVerdictAnswer(query.Holder).TransferCount; count != 1 {
 			t.Errorf("%s: the answer to a verdict query states %d transfers, expected 1", name, count)
 		}
+		expected := test.hasVerdict && (test.isExpected || test.limit == 1)
+		if isFinal := witness.buildVerdictAnswer(query.Holder).IsTransferCountFinal; isFinal != expected {
+			t.Errorf("%s: is_transfer_count_final is %t, expected %t", name, isFinal, expected)
+		}
 	}
 }

@@ -68,13 +68,16 @@ func (mesh *Mesh) buildVerdictAnswer(subject model.IncarnationID) *ovgatev1.Verd
 	mesh.mutex.RLock()
 	silence := mesh.monitor.GetSilence(subject, mesh.getTime())
 	mesh.mutex.RUnlock()
+	verdict := mesh.GetVerdict(subject)
+	transferCount := mesh.getReceivedTransferCount(subject)
 	return &ovgatev1.VerdictAnswer{
 		Incarnation: uint64(subject),
-		Verdict:     mesh.GetVerdict(subject),
+		Verdict:     verdict,
 		Witness:     uint64(witness),
 		SilenceMs:   uint32(silence.Milliseconds()),
 
-		TransferCount: mesh.getReceivedTransferCount(subject),
+		TransferCount:        transferCount,
+		IsTransferCountFinal: verdict != nil && mesh.isBelowTransferLimit(subject, transferCount+1),
 	}
 }
 
