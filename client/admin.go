@@ -33,6 +33,7 @@ const (
 // with connect.CodeUnknown, because it may have been committed. After an answer from a broker that does not
 // hear every gateway, the next call prefers another. A listing returns the most complete of the brokers' answers.
 func (client *Client) Admin() ovgatev1connect.AdminServiceClient {
+	client.brokers.transport.enablePings()
 	probe := ovgatev1connect.NewAdminServiceClient(client.brokers, placeholderURL)
 	return ovgatev1connect.NewAdminServiceClient(&adminTransport{client, probe}, placeholderURL)
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// Each request that no broker answers raises the limit of the random wait before the next one. The step
-// is small unless there is a sign of a stampede, since the client's own network may be down.
+// After a request that no broker answers, the next one waits for a random time. A sign of a stampede raises the limit of that
+// wait. Silence lowers it to outageBackoffStep, since the client's network or the brokers may be down, and can return at any time.
 const (
 	outageBackoffStep   = 2 * time.Second
 	stampedeBackoffStep = 8 * time.Second
@@ -23,6 +23,8 @@ type brokerBackoff struct {
 	// activeUntil is 0 after a broker's answer.
 	activeUntil     time.Duration
 	expectsStampede bool
+	// slowHandshakeAt is 0, or the end of the last TCP handshake whose SYN was delayed or repeated.
+	slowHandshakeAt time.Duration
 }
 
 // getBrokerBackoff returns the time until the next request for tickets may start.
@@ -30,7 +32,7 @@ func (pacer *pacer) getBrokerBackoff() (delay time.Duration, isActive bool) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
 	now := readClock()
-	if now >= pacer.brokerBackoff.activeUntil {
+	if activeUntil := pacer.brokerBackoff.activeUntil; activeUntil != 0 && now >= activeUntil {
 		pacer.brokerBackoff = brokerBackoff{}
 	}
 	return max(pacer.brokerBackoff.retryAt-now, 0), pacer.brokerBackoff.activeUntil != 0
@@ -45,6 +47,13 @@ func (pacer *pacer) expectStampede() {
 	state.activeUntil, state.expectsStampede = max(state.activeUntil, readClock()+DefaultConnectTimeout), true
 }
 
+// markSlowHandshake records the only sign of a stampede on a link whose short queue drops packets instead of delaying them.
+func (pacer *pacer) markSlowHandshake() {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	pacer.brokerBackoff.slowHandshakeAt = readClock()
+}
+
 // recordBrokerFailure follows a request that no broker has answered. It counts only a timeout, and concurrent ones once.
 func (pacer *pacer) recordBrokerFailure(startedAt time.Duration) {
 	isCongested := pacer.getTimeout() >= congestionTimeout
@@ -54,11 +63,11 @@ func (pacer *pacer) recordBrokerFailure(startedAt time.Duration) {
 	if startedAt < state.retryAt || now-startedAt < attemptTimeout {
 		return
 	}
-	step := outageBackoffStep
-	if isCongested || state.expectsStampede {
+	step := -outageBackoffStep
+	if isCongested || state.expectsStampede || state.slowHandshakeAt > startedAt {
 		step = stampedeBackoffStep
 	}
-	state.limit, state.expectsStampede = min(state.limit+step, maxBrokerBackoff), false
+	state.limit, state.expectsStampede = min(max(state.limit+step, outageBackoffStep), maxBrokerBackoff), false
 	state.retryAt = now + rand.N(state.limit)
 	state.activeUntil = state.retryAt + maxBrokerBackoff
 }

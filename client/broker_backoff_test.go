@@ -2,16 +2,21 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 )
 
-// The brokers complete the TCP handshake after a round trip, and never answer.
+// The brokers complete the TCP handshake after a round trip, and never answer. One of 1.04 s has needed a second SYN.
 func TestDialsBackOffWhileNoBrokerAnswers(t *testing.T) {
-	const duration, connectionLimit = 10 * time.Minute, 120
-	for _, roundTrip := range []time.Duration{40 * time.Millisecond, 600 * time.Millisecond, 2 * time.Second, time.Hour} {
+	// Without a sign of congestion, each request has one hedge and lasts for attemptTimeout.
+	const ms, duration, congestionLimit = time.Millisecond, 10 * time.Minute, 120
+	const silenceLimit = int64(2 * duration / attemptTimeout)
+	for roundTrip, connectionLimit := range map[time.Duration]int64{
+		40 * ms: silenceLimit, 600 * ms: silenceLimit, 1040 * ms: congestionLimit, 2000 * ms: congestionLimit, time.Hour: silenceLimit,
+	} {
 		runSubtestInBubble(t, roundTrip.String(), func(t *testing.T) {
 			var connectionCount atomic.Int64
 			options := Options{FreshBrokerConnection: true, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -33,6 +38,61 @@ func TestDialsBackOffWhileNoBrokerAnswers(t *testing.T) {
 			}
 			if count := connectionCount.Load(); count > connectionLimit {
 				t.Errorf("the client opened %d connections in %s, expected at most %d", count, duration, connectionLimit)
+			}
+		})
+	}
+}
+
+// The fake network repeats no SYN, so a dial waits for the end of its pending handshakes.
+func TestDialSucceedsSoonAfterALongSilence(t *testing.T) {
+	const outage, limit = 5 * time.Minute, attemptTimeout + outageBackoffStep + time.Second
+	for index := range 10 {
+		runSubtestInBubble(t, fmt.Sprint(index), func(t *testing.T) {
+			cluster, network := newFakeCluster(t), &outageNetwork{}
+			network.isDown.Store(true)
+			client := cluster.newClient(Options{FreshBrokerConnection: true, DialContext: network.dialSocket, ConnectTimeout: 2 * outage})
+			client.options.pacer.expectStampede()
+			cluster.startDial(t.Context(), client)
+			time.Sleep(outage)
+			network.isDown.Store(false)
+			start := time.Now()
+			if receive(t, cluster.legs).reset(); time.Since(start) > limit {
+				t.Errorf("the dial reached its gateway %s after the outage, expected at most %s", time.Since(start), limit)
+			}
+		})
+	}
+}
+
+// countingConn counts its writes.
+type countingConn struct {
+	net.Conn
+	writeCount *atomic.Int64
+}
+
+func (conn countingConn) Write(data []byte) (int, error) {
+	conn.writeCount.Add(1)
+	return conn.Conn.Write(data)
+}
+
+func TestOnlyManagementConnectionsSendPings(t *testing.T) {
+	for _, usesAdmin := range []bool{false, true} {
+		runSubtestInBubble(t, fmt.Sprint(usesAdmin), func(t *testing.T) {
+			var writeCount atomic.Int64
+			client := newFakeCluster(t).newClient(Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				conn, err := dialFake(ctx, network, address)
+				return countingConn{conn, &writeCount}, err
+			}})
+			if usesAdmin {
+				client.Admin()
+			}
+			if _, _, failure := client.requestTickets(t.Context(), testTarget, false); failure != nil {
+				t.Fatal(failure)
+			}
+			time.Sleep(time.Second)
+			writeCount.Store(0)
+			time.Sleep(idleBrokerTimeout - 2*time.Second)
+			if count := writeCount.Load(); (count > 0) != usesAdmin {
+				t.Errorf("the idle connection had %d writes, expected pings only after a call of Admin", count)
 			}
 		})
 	}

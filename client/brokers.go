@@ -28,6 +28,8 @@ const (
 	requestTimeout = attemptTimeout * 3 / 2
 	// failurePenalty is the time for which a broker that failed or was silent is tried last.
 	failurePenalty = 5 * time.Second
+	// idleBrokerTimeout closes a pooled connection without requests.
+	idleBrokerTimeout = 30 * time.Second
 	// placeholderURL is the base URL of the generated clients. brokerPool.Do replaces its host.
 	placeholderURL        = "https://broker"
 	maxBrokerResponseSize = 1 << 20
@@ -114,10 +116,11 @@ func newBrokerPool(addresses []string, tlsConfig *tls.Config, options Options) (
 		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 	}
 	pool.transport = newPooledTransport(&http.Transport{
-		DialTLSContext: pool.dialBroker, DisableCompression: true, ForceAttemptHTTP2: true, IdleConnTimeout: 30 * time.Second,
+		DialTLSContext: pool.dialBroker, DisableCompression: true, ForceAttemptHTTP2: true, IdleConnTimeout: idleBrokerTimeout,
 		// Without a limit, every request that finds no connection would run its own handshake.
 		MaxConnsPerHost: 16,
-		HTTP2:           &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: attemptTimeout},
+		// An idle connection closes before its first ping. After a stampede, the pings would take the brokers' links from the remaining dials.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: idleBrokerTimeout + requestTimeout, PingTimeout: attemptTimeout},
 	})
 	// Tickets are small and incompressible, so gzip would only cost the broker CPU time.
 	pool.service = ovgatev1connect.NewBrokerServiceClient(pool, placeholderURL, connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxBrokerResponseSize))

@@ -69,6 +69,9 @@ func (pacer *pacer) setLastLatency(latency, now time.Duration) {
 // recordHandshake takes the duration of socket's dial. If its SYN may have been repeated and no earlier sample explains
 // the duration, only the kernel knows which one was answered. A kernel's round trip below queryInterval may be that to a proxy.
 func (pacer *pacer) recordHandshake(socket net.Conn, duration time.Duration) {
+	if duration >= singleSYNTimeout {
+		pacer.markSlowHandshake()
+	}
 	if duration < max(singleSYNTimeout, pacer.getTimeout()) {
 		pacer.recordLatency(duration)
 	} else if roundTrip := getRoundTrip(socket); roundTrip >= queryInterval {

@@ -10,11 +10,14 @@ import (
 	"time"
 )
 
+const managementPingInterval = 5 * time.Second
+
 var errStaleConnections = errors.New("no pooled connection answers")
 
 // pooledTransport keeps connections to the brokers between requests.
 type pooledTransport struct {
-	current atomic.Pointer[connectionSet]
+	current  atomic.Pointer[connectionSet]
+	pingOnce sync.Once
 }
 
 // connectionSet holds connections that become stale together, when the client's address changes.
@@ -27,6 +30,15 @@ func newPooledTransport(transport *http.Transport) *pooledTransport {
 	pooled := &pooledTransport{}
 	pooled.current.Store(&connectionSet{Transport: transport})
 	return pooled
+}
+
+// enablePings makes later requests fail soon after their broker falls silent. Those of the management API have no other timeout.
+func (pooled *pooledTransport) enablePings() {
+	pooled.pingOnce.Do(func() {
+		transport := pooled.current.Load().Clone()
+		transport.HTTP2.SendPingTimeout = managementPingInterval
+		pooled.current.Swap(&connectionSet{Transport: transport}).CloseIdleConnections()
+	})
 }
 
 func (pooled *pooledTransport) RoundTrip(request *http.Request) (*http.Response, error) {
