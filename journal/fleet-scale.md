@@ -374,3 +374,12 @@ Not tried: a search whose concurrency is bounded in the process, a count that ou
 ## Sixth series
 
 One question: at full size, where does the time of a stall go, and why are the last sessions last? That needs the 90 machines of the fifth series, with counters on each. It took 44 core-hours. [where-the-time-goes.md](where-the-time-goes.md) has the answer.
+
+## Seventh series
+
+The client now paces its retries, and transfers and failover have changed. Two questions need more than one machine, since 300,000 sessions saturate 32 cores:
+
+1. Does every promise hold in `gentrix.yaml` and `gentrix-reboot.yaml`, and are the stall's p99 and maximum within twice those of the network's round trip? That needs the 90 machines of the fifth series.
+2. Do 1,000,000 sessions keep every promise in `zone-loss.yaml`, whose clients reconnect at once, and are they back in twice the time that the brokers' links need? A run of 280,000 sessions on the first question's machines rehearses it. The full size follows only if that passes.
+
+Five small machines first test the scripts that collect counters, profiles and captures, because two earlier series lost a run to its setup.
