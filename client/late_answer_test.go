@@ -184,7 +184,7 @@ func TestCongestionThatHasEndedDelaysNoRecovery(t *testing.T) {
 	const roundTrip, latency = 40 * time.Millisecond, 2 * time.Second
 	runSubtestInBubble(t, "crash", func(t *testing.T) {
 		fleet, _ := startLateFleet(t, 8, roundTrip, Options{})
-		fleet.conn.monitor.recordLatency(latency)
+		fleet.conn.monitor.recordLatency(fleet.gateways[0].getEndpoint(), latency)
 		start := time.Now()
 		fleet.gateways[0].isDown.Store(true)
 		fleet.transferLimit.Store(1)
@@ -198,7 +198,7 @@ func TestCongestionThatHasEndedDelaysNoRecovery(t *testing.T) {
 	})
 	runSubtestInBubble(t, "outage", func(t *testing.T) {
 		fleet, network := startOutage(t, false)
-		fleet.conn.monitor.recordLatency(latency)
+		fleet.conn.monitor.recordLatency(fleet.gateways[0].getEndpoint(), latency)
 		time.Sleep(latencyDecayFactor * latency)
 		network.isDown.Store(false)
 		start := time.Now()
@@ -311,13 +311,31 @@ func TestRestartedWitnessesDoNotDelayTheVerdict(t *testing.T) {
 	}
 }
 
+// A node resumes, and answers the queries of 3 s together. The session's connection is silent throughout.
+func TestBacklogOfAResumedNodeDelaysNoReattachment(t *testing.T) {
+	for name, index := range map[string]int{"own gateway": 0, "another gateway": 1} {
+		runSubtestInBubble(t, name, func(t *testing.T) {
+			const limit = silenceThreshold + 3*queryInterval
+			fleet, _ := startLateFleet(t, 3, 40*time.Millisecond, Options{})
+			start := time.Now()
+			time.Sleep(silenceThreshold - queryInterval)
+			for latency := 3 * time.Second; latency > 0; latency -= queryInterval {
+				fleet.conn.monitor.recordLatency(fleet.gateways[index].getEndpoint(), latency)
+			}
+			if fleet.gateways[0].adoptSession(); time.Since(start) > limit {
+				t.Errorf("the session continued after %s, expected at most %s", time.Since(start), limit)
+			}
+		})
+	}
+}
+
 // The answers of a node that was starting or frozen arrive together, in any order.
 func TestBacklogOfOneNodeDoesNotCountAsAQueue(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		const ms = time.Millisecond
 		pacer := Options{}.withDefaults().pacer
 		for _, latency := range []time.Duration{2500 * ms, 50 * ms, 1500 * ms} {
-			pacer.recordLatency(latency)
+			pacer.recordLatency("", latency)
 		}
 		if timeout := pacer.getTimeout(); timeout != 100*ms {
 			t.Errorf("the timeout is %s, expected 100 ms", timeout)

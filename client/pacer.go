@@ -40,40 +40,56 @@ type pacer struct {
 
 	// mutex also guards the budgets. All times are values of readClock.
 	mutex sync.Mutex
-	// decayedAt is the time at which the latency of every answer has decayed to zero.
-	decayedAt time.Duration
-	// lastLatency is that of the newest request with an answer.
-	lastLatency, lastStartedAt, lastAnsweredAt time.Duration
-	datagramAnsweredAt                         time.Duration
-	budgets                                    map[uint64]*queryBudget // by incarnation
-	brokerBackoff                              brokerBackoff
+	// newestSample is from any node, and samples has that of each endpoint.
+	newestSample       latencySample
+	samples            map[string]latencySample
+	datagramAnsweredAt time.Duration
+	budgets            map[uint64]*queryBudget // by incarnation
+	brokerBackoff      brokerBackoff
 }
 
-// recordLatency takes the time that an answer or a TCP handshake has needed.
-func (pacer *pacer) recordLatency(latency time.Duration) {
+// latencySample is the latency of the newest request that has an answer. Its times are values of readClock.
+type latencySample struct{ latency, startedAt, answeredAt time.Duration }
+
+// update ignores an older request. A queue delays later requests too. A node that was frozen or starting answers the newest promptly.
+func (sample *latencySample) update(latency, now time.Duration) {
+	if startedAt := now - latency; startedAt >= sample.startedAt {
+		*sample = latencySample{min(latency, maxLatency), startedAt, now}
+	}
+}
+
+// getTimeout is twice the decayed latency, and during the sample's lifetime at least a quarter more than the latency.
+func (sample latencySample) getTimeout(now time.Duration) time.Duration {
+	age := now - sample.answeredAt
+	timeout := 2 * max(sample.latency-age/latencyDecayFactor, 0)
+	if age < latencyLifetime+sample.latency {
+		return max(timeout, sample.latency*5/4)
+	}
+	return timeout
+}
+
+// recordLatency takes the time that an answer from endpoint or a TCP handshake with it has needed.
+func (pacer *pacer) recordLatency(endpoint string, latency time.Duration) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
 	now := readClock()
-	pacer.decayedAt = max(pacer.decayedAt, now+latencyDecayFactor*min(latency, maxLatency))
-	pacer.setLastLatency(latency, now)
-}
-
-// setLastLatency requires the mutex.
-func (pacer *pacer) setLastLatency(latency, now time.Duration) {
-	// A queue delays later requests too. A node that was frozen or starting delays only its own, and answers the newest promptly.
-	if startedAt := now - latency; startedAt >= pacer.lastStartedAt {
-		pacer.lastLatency, pacer.lastStartedAt, pacer.lastAnsweredAt = min(latency, maxLatency), startedAt, now
+	pacer.newestSample.update(latency, now)
+	sample, isKnown := pacer.samples[endpoint]
+	if !isKnown {
+		maps.DeleteFunc(pacer.samples, func(_ string, other latencySample) bool { return now-other.answeredAt >= latencyDecayFactor*maxLatency })
 	}
+	sample.update(latency, now)
+	pacer.samples[endpoint] = sample
 }
 
 // recordHandshake takes the duration of socket's dial. If its SYN may have been repeated and no earlier sample explains
 // the duration, only the kernel knows which one was answered. A kernel's round trip below queryInterval may be that to a proxy.
-func (pacer *pacer) recordHandshake(socket net.Conn, duration time.Duration) {
+func (pacer *pacer) recordHandshake(endpoint string, socket net.Conn, duration time.Duration) {
 	if duration >= singleSYNTimeout {
 		pacer.markSlowHandshake()
 	}
 	if duration < max(singleSYNTimeout, pacer.getTimeout()) {
-		pacer.recordLatency(duration)
+		pacer.recordLatency(endpoint, duration)
 	} else if roundTrip := getRoundTrip(socket); roundTrip >= queryInterval {
 		pacer.recordSlowHandshake(roundTrip)
 	}
@@ -84,53 +100,47 @@ func (pacer *pacer) recordHandshake(socket net.Conn, duration time.Duration) {
 func (pacer *pacer) recordSlowHandshake(roundTrip time.Duration) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	pacer.setLastLatency(roundTrip, readClock())
+	pacer.newestSample.update(roundTrip, readClock())
 	for _, budget := range pacer.budgets {
 		budget.polledAt = 0
 	}
 }
 
-// getTimeout returns the time within which an answer from any node is expected. It follows the newest request
-// that has been answered: twice its decayed latency, and during its lifetime at least a quarter more than that latency.
+// getTimeout returns the time within which an answer from any node is expected.
 func (pacer *pacer) getTimeout() time.Duration {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	age := readClock() - pacer.lastAnsweredAt
-	timeout := 2 * max(pacer.lastLatency-age/latencyDecayFactor, 0)
-	if age < latencyLifetime+pacer.lastLatency {
-		return max(timeout, pacer.lastLatency*5/4)
-	}
-	return timeout
+	return pacer.newestSample.getTimeout(readClock())
 }
 
 // getLastTimeout is getTimeout without the decay. It suits a loop whose backoff outlasts a sample, and for which no user waits.
 func (pacer *pacer) getLastTimeout() time.Duration {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	return 2 * pacer.lastLatency
+	return 2 * pacer.newestSample.latency
 }
 
-// getPeakTimeout is at least twice the highest decayed latency. It applies to a silent gateway, whose own link may be
+// getGatewayTimeout is at least getTimeout. It applies to the silent gateway at endpoint, whose own link may be
 // the only one with a queue, and delays no reset.
-func (pacer *pacer) getPeakTimeout() time.Duration {
-	timeout := pacer.getTimeout()
+func (pacer *pacer) getGatewayTimeout(endpoint string) time.Duration {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	return max(timeout, 2*(pacer.decayedAt-readClock())/latencyDecayFactor)
+	now := readClock()
+	return max(pacer.newestSample.getTimeout(now), pacer.samples[endpoint].getTimeout(now))
 }
 
 // recordAnswer takes the answer to a query that started at startedAt. A slow one over TCP may be the result of
 // retransmissions through an outage, so it shows neither the latency nor that UDP is blocked.
-func (pacer *pacer) recordAnswer(transport queryTransport, startedAt time.Duration) {
+func (pacer *pacer) recordAnswer(query query, startedAt time.Duration) {
 	now := readClock()
-	if transport == transportDatagram {
-		pacer.recordLatency(now - startedAt)
+	if query.transport == transportDatagram {
+		pacer.recordLatency(query.endpoint, now-startedAt)
 	} else if now-startedAt >= queryTimeout {
 		return
 	}
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	if transport == transportDatagram {
+	if query.transport == transportDatagram {
 		pacer.datagramAnsweredAt = now
 	}
 	pacer.passesDatagrams.Store(pacer.datagramAnsweredAt != 0 && now-pacer.datagramAnsweredAt < attemptTimeout)
@@ -141,7 +151,8 @@ func (pacer *pacer) resetNetwork() {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
 	pacer.passesDatagrams.Store(false)
-	pacer.decayedAt, pacer.lastLatency, pacer.datagramAnsweredAt, pacer.brokerBackoff = 0, 0, 0, brokerBackoff{}
+	pacer.newestSample.latency, pacer.datagramAnsweredAt, pacer.brokerBackoff = 0, 0, brokerBackoff{}
+	clear(pacer.samples)
 	for _, budget := range pacer.budgets {
 		budget.polledAt, budget.buckets = 0, [bucketCount]time.Duration{}
 	}
@@ -182,8 +193,8 @@ func (pacer *pacer) getBudget(incarnation uint64) *queryBudget {
 }
 
 // allowPoll separates the queries to the gateway itself by minInterval, and by the timeout if that exceeds queryInterval.
-func (budget *queryBudget) allowPoll(minInterval time.Duration) bool {
-	interval, now := max(minInterval, budget.getPeakTimeout()), readClock()
+func (budget *queryBudget) allowPoll(endpoint string, minInterval time.Duration) bool {
+	interval, now := max(minInterval, budget.getGatewayTimeout(endpoint)), readClock()
 	budget.mutex.Lock()
 	defer budget.mutex.Unlock()
 	if interval > queryInterval && budget.polledAt != 0 && now-budget.polledAt < interval {

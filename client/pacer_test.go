@@ -184,18 +184,18 @@ func TestPromptTCPAnswerLiftsTheLimitOnceDatagramsHaveStopped(t *testing.T) {
 			_, ok := budget.allowStream(bucketWitnessStreams, false)
 			return ok
 		}
-		pacer.recordAnswer(transportDatagram, readClock())
+		pacer.recordAnswer(query{transport: transportDatagram}, readClock())
 		for range witnessStreamBurst {
 			allowsStream()
 		}
-		if pacer.recordAnswer(transportStream, readClock()); allowsStream() {
+		if pacer.recordAnswer(query{transport: transportStream}, readClock()); allowsStream() {
 			t.Error("a TCP answer right after a datagram's has lifted the limit")
 		}
 		time.Sleep(attemptTimeout)
-		if pacer.recordAnswer(transportStream, readClock()-queryTimeout); allowsStream() {
+		if pacer.recordAnswer(query{transport: transportStream}, readClock()-queryTimeout); allowsStream() {
 			t.Errorf("a TCP answer that took %s has lifted the limit", queryTimeout)
 		}
-		if pacer.recordAnswer(transportStream, readClock()); !allowsStream() {
+		if pacer.recordAnswer(query{transport: transportStream}, readClock()); !allowsStream() {
 			t.Errorf("a TCP answer %s after the last datagram's has kept the limit", attemptTimeout)
 		}
 	})
@@ -208,14 +208,14 @@ func TestSlowHandshakeDelaysPollsOnlyIfTheNextAnswerIsLate(t *testing.T) {
 			pacer := Options{}.withDefaults().pacer
 			budget := pacer.getBudget(testIncarnation)
 			time.Sleep(roundTrip)
-			budget.allowPoll(0)
+			budget.allowPoll("", 0)
 			pacer.recordSlowHandshake(roundTrip)
-			if first, second := budget.allowPoll(0), budget.allowPoll(0); !first || second {
+			if first, second := budget.allowPoll("", 0), budget.allowPoll("", 0); !first || second {
 				t.Errorf("allowPoll returned %t and %t after the handshake, expected true and false", first, second)
 			}
 			time.Sleep(latency)
-			pacer.recordLatency(latency)
-			if actual := budget.allowPoll(0); actual != expected {
+			pacer.recordLatency("", latency)
+			if actual := budget.allowPoll("", 0); actual != expected {
 				t.Errorf("allowPoll returned %t after the answer, expected %t", actual, expected)
 			}
 		})

@@ -50,7 +50,7 @@ func (options Options) dialServer(ctx context.Context, address string, waitForHa
 	start := readClock()
 	socket, err := options.dialTCP(dialCtx, address)
 	if err == nil {
-		options.pacer.recordHandshake(socket, readClock()-start)
+		options.pacer.recordHandshake(address, socket, readClock()-start)
 	}
 	if err != nil || waitForHandshakeTurn == nil {
 		return socket, err

@@ -428,7 +428,7 @@ func (monitor *monitor) sendSessionDatagram(ctx context.Context, endpoint string
 	if err != nil {
 		return nil
 	}
-	monitor.pacer.recordAnswer(transportDatagram, startedAt)
+	monitor.pacer.recordAnswer(query{transportDatagram, endpoint}, startedAt)
 	return answer
 }
 
