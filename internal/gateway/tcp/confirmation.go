@@ -31,6 +31,17 @@ func (c *Conn) sendConfirmationProbe(now time.Duration) {
 	}
 }
 
+// deferHandshakeAck extends the expired timer for a copy of the handshake's ACK while the original may wait in the network.
+// Each copy and its answer take four packets, and new sessions arrive when a link is busiest.
+func (c *Conn) deferHandshakeAck(now time.Duration) bool {
+	r := &c.receive
+	if !c.send.awaitsProbeAnswer || !c.owner.IsInTransit(r.lastData) {
+		return false
+	}
+	r.timerAt = now + min((now-r.lastData)/4, minRetransmissionTimeout)
+	return true
+}
+
 // handleProbeAnswer lets the stream begin. Its segments replace the short repeats of the handshake's ACK.
 func (c *Conn) handleProbeAnswer() {
 	if s := &c.send; s.awaitsProbeAnswer {

@@ -206,7 +206,7 @@ func (c *Conn) RunTimers(now time.Duration) {
 	}
 	c.runRepairTimer(now)
 	c.runGapTimer(now)
-	if c.receive.timerAt != 0 && c.receive.timerAt <= now {
+	if c.receive.timerAt != 0 && c.receive.timerAt <= now && !c.deferHandshakeAck(now) {
 		c.receive.handleTimer()
 	}
 	if c.send.timerAt != 0 && c.send.timerAt <= now && !c.deferRetransmission(now) && !c.deferProbe(now) && c.send.handleTimer(now) {

@@ -53,7 +53,7 @@ type Owner interface {
 	// AllowProbe is asked before each tail loss probe. If it reports false, the guest is
 	// probably busy with other connections, and the Conn waits.
 	AllowProbe() bool
-	// GetMinTimeout is asked when a timer would retransmit. It returns the time for which a segment and
+	// GetMinTimeout is asked when a timer would retransmit, or the guest has. It returns the time for which a segment and
 	// its ACK may wait in a congested network, or zero. One connection has too few samples to know that.
 	GetMinTimeout() time.Duration
 	// IsInTransit is asked before a guestTimerRepair or a handshake is repeated. It reports whether the packets sent at sentAt

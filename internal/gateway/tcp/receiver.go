@@ -195,6 +195,9 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 		r.isAckDue = true
 		return
 	}
+	if c.hasCrossedAck(in, now) {
+		return
+	}
 	start, data := in.sequence, in.payload
 	if end := start.Add(seqnum.Size(len(data))); r.edge.LessThan(end) {
 		data, r.isAckDue = data[:start.Size(r.edge)], true
@@ -233,6 +236,14 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 		c.repair = nil
 		c.owner.OnFin()
 	}
+}
+
+// hasCrossedAck reports whether in repeats data whose ACK had not left a congested network when the guest sent in.
+// A second ACK would only lengthen that queue. Owner.GetMinTimeout is two round trips.
+func (c *Conn) hasCrossedAck(in *incoming, now time.Duration) bool {
+	r := &c.receive
+	isRepeated := in.sequence.Add(seqnum.Size(len(in.payload))) == r.acknowledged && !in.flags.Contains(header.TCPFlagFin)
+	return isRepeated && r.acknowledged == r.next && now-r.lastData < c.owner.GetMinTimeout()/2
 }
 
 // measureSegment takes size bytes that start at next. mss is the payload size of a full segment.
