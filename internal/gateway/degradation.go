@@ -124,6 +124,7 @@ func (monitor *healthMonitor) checkHealth() {
 	monitor.mesh.SetLinkHealth(&ovgatev1.LinkHealth{
 		SilentHostCount: uint32(input.SilentHostCount), UnderlayLossPercent: uint32(input.UnderlayLossPercent), ClientLossPercent: uint32(input.ClientLossPercent),
 		ListenerUnreached: input.IsListenerUnreached, Traffic: uint64(input.Traffic), Degraded: status.Reason != "", Draining: monitor.gate.getStatus().isDraining(),
+		RecentlySaturated: input.WasRecentlySaturated,
 	})
 	monitor.applyStatus(status, input)
 	if now := monitor.getTime(); status.Reason != "" && monitor.hasMovableSessions() && monitor.detector.TakeLinkRelief(input.UnderlayLossPercent, monitor.planner.getCommitTime(), now) {
@@ -188,6 +189,7 @@ func (monitor *healthMonitor) measureUnderlay(input *health.Input) {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	state.targets, input.UnderlayLossPercent = targets, state.prober.GetLossPercent()
+	input.IsSaturated, input.WasRecentlySaturated = state.prober.IsSaturated(), state.prober.WasRecentlySaturated()
 	state.prober.ReviewPeers(input.Peers, monitor.getTime())
 }
 
@@ -206,7 +208,7 @@ func (inc *incarnation) listPeerHealth() (peers []health.Peer) {
 		isListed[gateway.Name] = true
 		peers = append(peers, health.Peer{IsDegraded: stated.Degraded, Sample: health.Sample{
 			SilentHostCount: int(stated.SilentHostCount), UnderlayLossPercent: int(stated.UnderlayLossPercent), ClientLossPercent: int(stated.ClientLossPercent),
-			IsListenerUnreached: stated.ListenerUnreached, Traffic: int(stated.Traffic),
+			IsListenerUnreached: stated.ListenerUnreached, Traffic: int(stated.Traffic), WasRecentlySaturated: stated.RecentlySaturated,
 		}})
 	}
 	return peers

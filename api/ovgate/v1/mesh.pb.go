@@ -990,6 +990,7 @@ type LinkHealth struct {
 	Traffic             uint64                 `protobuf:"varint,5,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	Degraded            bool                   `protobuf:"varint,6,opt,name=degraded,proto3" json:"degraded,omitempty"`
 	Draining            bool                   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	RecentlySaturated   bool                   `protobuf:"varint,8,opt,name=recently_saturated,json=recentlySaturated,proto3" json:"recently_saturated,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1069,6 +1070,13 @@ func (x *LinkHealth) GetDegraded() bool {
 func (x *LinkHealth) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *LinkHealth) GetRecentlySaturated() bool {
+	if x != nil {
+		return x.RecentlySaturated
 	}
 	return false
 }
@@ -3248,7 +3256,7 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\bclock_ns\x18\xab\x01 \x01(\x04R\aclockNs\x127\n" +
 	"\vlink_health\x18\x98\x02 \x01(\v2\x15.ovgate.v1.LinkHealthR\n" +
 	"linkHealth\x12&\n" +
-	"\x0etransfer_count\x18\xb3\x03 \x01(\x04R\rtransferCount\"\x9d\x02\n" +
+	"\x0etransfer_count\x18\xb3\x03 \x01(\x04R\rtransferCount\"\xcc\x02\n" +
 	"\n" +
 	"LinkHealth\x12*\n" +
 	"\x11silent_host_count\x18\x01 \x01(\rR\x0fsilentHostCount\x122\n" +
@@ -3257,7 +3265,8 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x12listener_unreached\x18\x04 \x01(\bR\x11listenerUnreached\x12\x18\n" +
 	"\atraffic\x18\x05 \x01(\x04R\atraffic\x12\x1a\n" +
 	"\bdegraded\x18\x06 \x01(\bR\bdegraded\x12\x1a\n" +
-	"\bdraining\x18\a \x01(\bR\bdraining\"\x8b\x01\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\x12-\n" +
+	"\x12recently_saturated\x18\b \x01(\bR\x11recentlySaturated\"\x8b\x01\n" +
 	"\n" +
 	"FeedStatus\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\"\n" +

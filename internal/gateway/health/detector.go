@@ -66,6 +66,8 @@ type Sample struct {
 	IsListenerUnreached bool
 	// Traffic is the sessions' load in the cost units of package path, per second.
 	Traffic int
+	// WasRecentlySaturated is the result of Prober.WasRecentlySaturated.
+	WasRecentlySaturated bool
 }
 
 // Peer is the latest state of another gateway node that is ready and not draining.
@@ -78,6 +80,8 @@ type Peer struct {
 type Input struct {
 	Sample
 	HostCount int
+	// IsSaturated is the result of Prober.IsSaturated.
+	IsSaturated bool
 	// LacksClients is set if a session waits for its client, and no client sends.
 	LacksClients bool
 	// TenantTraffic is the busiest tenant's part of Traffic.
@@ -214,11 +218,13 @@ func isLossier(percent, peerPercent int) bool {
 // hasMajority reports whether at least half of all gateway nodes, which include the local one, are
 // healthy and satisfy isBetter. So no more than half of a fleet become degraded in turn. While the
 // hosts are overloaded, some gateways have loss and others silent hosts, and neither kind is healthy.
+// Links that one event has saturated drain at different times, and the first has no room for the sessions of the last.
 func (input *Input) hasMajority(isBetter func(peer Sample) bool) bool {
 	count := 0
 	for _, peer := range input.Peers {
 		isHealthy := !peer.IsDegraded && peer.UnderlayLossPercent < minLossPercent && peer.SilentHostCount < input.SilentHostCount+minUnreachableCount
-		if isHealthy && isBetter(peer.Sample) {
+		sharesSaturation := input.IsSaturated && peer.WasRecentlySaturated
+		if isHealthy && !sharesSaturation && isBetter(peer.Sample) {
 			count++
 		}
 	}

@@ -17,6 +17,16 @@ const (
 	probeTimeout = 500 * time.Millisecond
 	// lossWindow is the period whose probes give the loss.
 	lossWindow = time.Second
+	// maxProbeAge is the longest queue that an answer can show.
+	maxProbeAge = 8 * time.Second
+	// A link is saturated if all answers of a lossWindow are minQueueDelay later than the base.
+	minQueueDelay = 100 * time.Millisecond
+	// A longer route looks like a queue, so the base follows the answers by 1/baseDelayDivisor in each lossWindow.
+	baseDelayDivisor = 512
+	// saturationTime spans the gaps in the answers of a saturated link.
+	saturationTime = 3 * time.Second
+	// saturationMemory outlasts the clients' recovery on the slowest of several saturated links.
+	saturationMemory = time.Minute
 )
 
 type probe struct {
@@ -34,6 +44,10 @@ type Prober struct {
 	reviewedCount         int
 	lastRound, burstUntil time.Duration
 	isLossShared          bool
+	// lowestDelay is that of the answers since delayWindowStart, or 0. baseDelay is 0 before the first.
+	delayWindowStart, lowestDelay, baseDelay time.Duration
+	// saturatedAt is 0, or the end of the last lossWindow that showed a queue.
+	saturatedAt time.Duration
 }
 
 // StartRound returns the number of probes to send now.
@@ -43,8 +57,10 @@ func (prober *Prober) StartRound(now time.Duration) int {
 		for index := prober.reviewedCount; index < len(prober.probes); index++ {
 			prober.probes[index].isAnswered = true
 		}
+		prober.delayWindowStart, prober.lowestDelay = now, 0
 	}
 	prober.lastRound = now
+	prober.reviewDelay(now)
 	for _, sent := range prober.probes[prober.reviewedCount:] {
 		if now-sent.sentAt < probeTimeout {
 			break
@@ -53,11 +69,12 @@ func (prober *Prober) StartRound(now time.Duration) int {
 			prober.burstUntil = now + burstTime
 		}
 	}
-	for prober.reviewedCount > 0 && now-prober.probes[0].sentAt >= probeTimeout+lossWindow {
+	for prober.reviewedCount > 0 && now-prober.probes[0].sentAt >= maxProbeAge {
 		prober.probes, prober.reviewedCount = prober.probes[1:], prober.reviewedCount-1
 	}
 	switch {
-	case now >= prober.burstUntil:
+	// A burst would lengthen the queue that has caused the loss.
+	case now >= prober.burstUntil || prober.IsSaturated():
 		return 1
 	case prober.isLossShared:
 		return sharedBurstSize
@@ -65,12 +82,35 @@ func (prober *Prober) StartRound(now time.Duration) int {
 	return burstSize
 }
 
+func (prober *Prober) reviewDelay(now time.Duration) {
+	if now-prober.delayWindowStart < lossWindow {
+		return
+	}
+	if delay := prober.lowestDelay; delay != 0 {
+		base := min(cmp.Or(prober.baseDelay, delay), delay)
+		if prober.baseDelay = base + (delay-base)/baseDelayDivisor; delay-base >= minQueueDelay {
+			prober.saturatedAt = now
+		}
+	}
+	prober.delayWindowStart, prober.lowestDelay = now, 0
+}
+
+// IsSaturated reports whether the link has a standing queue, which delays the answers of all targets.
+func (prober *Prober) IsSaturated() bool { return prober.wasSaturatedWithin(saturationTime) }
+
+// WasRecentlySaturated reports whether it had one within saturationMemory.
+func (prober *Prober) WasRecentlySaturated() bool { return prober.wasSaturatedWithin(saturationMemory) }
+
+func (prober *Prober) wasSaturatedWithin(period time.Duration) bool {
+	return prober.saturatedAt != 0 && prober.lastRound-prober.saturatedAt < period
+}
+
 // ReviewPeers starts a burst for a peer that has loss, and so needs an exact value to compare with. If most
 // of several peers have loss, no comparison can succeed, and the bursts are smaller, since the hosts may be overloaded.
 func (prober *Prober) ReviewPeers(peers []Peer, now time.Duration) {
 	lossyCount := 0
 	for _, peer := range peers {
-		if !peer.IsDegraded && peer.UnderlayLossPercent >= minLossPercent {
+		if !peer.IsDegraded && !(peer.WasRecentlySaturated && prober.WasRecentlySaturated()) && peer.UnderlayLossPercent >= minLossPercent {
 			lossyCount++
 		}
 	}
@@ -87,11 +127,12 @@ func (prober *Prober) AddProbe(target model.IncarnationID, now time.Duration) ui
 	return prober.lastNonce
 }
 
-// RecordAnswer ignores an unknown nonce and a late answer.
+// RecordAnswer ignores an unknown nonce. A late answer counts as lost, and shows the delay.
 func (prober *Prober) RecordAnswer(sender model.IncarnationID, nonce uint64, now time.Duration) {
 	if age := prober.lastNonce - nonce; age < uint64(len(prober.probes)) {
-		if sent := &prober.probes[len(prober.probes)-1-int(age)]; sent.target == sender && now-sent.sentAt < probeTimeout {
-			sent.isAnswered = true
+		if sent := &prober.probes[len(prober.probes)-1-int(age)]; sent.target == sender && !sent.isAnswered {
+			delay := max(now-sent.sentAt, 1)
+			sent.isAnswered, prober.lowestDelay = delay < probeTimeout, min(cmp.Or(prober.lowestDelay, delay), delay)
 		}
 	}
 }
@@ -100,6 +141,9 @@ func (prober *Prober) RecordAnswer(sender model.IncarnationID, nonce uint64, now
 func (prober *Prober) GetLossPercent() int {
 	counts := map[model.IncarnationID]LossCount{}
 	for _, sent := range prober.probes[:prober.reviewedCount] {
+		if prober.lastRound-sent.sentAt >= probeTimeout+lossWindow {
+			continue
+		}
 		count := counts[sent.target]
 		if count.SentCount++; !sent.isAnswered {
 			count.LostCount++

@@ -1,0 +1,83 @@
+package health
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// simulateQueues returns whether each gateway has become degraded in a minute, and the number of probes that the first one sends from 10 to 45 s.
+// getDelay returns the round trip of a gateway's link.
+func simulateQueues(gatewayCount int, getDelay func(index int, now time.Duration) time.Duration) (isDegraded []bool, probeCount int) {
+	type answer struct {
+		index     int
+		nonce     uint64
+		arrivesAt time.Duration
+	}
+	probers, detectors, stated := make([]Prober, gatewayCount), make([]Detector, gatewayCount), make([]Peer, gatewayCount)
+	isDegraded = make([]bool, gatewayCount)
+	var answers []answer
+	for now := ProbeInterval; now < time.Minute; now += ProbeInterval {
+		answers = slices.DeleteFunc(answers, func(due answer) bool {
+			if due.arrivesAt <= now {
+				probers[due.index].RecordAnswer(model.IncarnationID(due.nonce%3), due.nonce, due.arrivesAt)
+			}
+			return due.arrivesAt <= now
+		})
+		for index := range probers {
+			prober := &probers[index]
+			count := prober.StartRound(now)
+			if index == 0 && now >= 10*time.Second && now < 45*time.Second {
+				probeCount += count
+			}
+			for range count {
+				answers = append(answers, answer{index, prober.AddProbe(model.IncarnationID((prober.lastNonce+1)%3), now), now + getDelay(index, now)})
+			}
+			if now%Interval != 0 {
+				continue
+			}
+			sample := Sample{UnderlayLossPercent: prober.GetLossPercent(), WasRecentlySaturated: prober.WasRecentlySaturated()}
+			input := Input{Sample: sample, IsSaturated: prober.IsSaturated(), Peers: slices.Delete(slices.Clone(stated), index, index+1)}
+			prober.ReviewPeers(input.Peers, now)
+			stated[index] = Peer{sample, detectors[index].Update(input, now).Reason != ""}
+			isDegraded[index] = isDegraded[index] || stated[index].IsDegraded
+		}
+	}
+	return isDegraded, probeCount
+}
+
+// getQueueDelay returns the round trip of a link whose queue grows from 10 s on, up to 2 s, and is gone at end.
+func getQueueDelay(now, end time.Duration) time.Duration {
+	if now >= end {
+		return time.Millisecond
+	}
+	return time.Millisecond + min(max(now-10*time.Second, 0)/5, 2*time.Second)
+}
+
+func TestLastOfSeveralSaturatedLinksIsNotDegraded(t *testing.T) {
+	isDegraded, probeCount := simulateQueues(4, func(index int, now time.Duration) time.Duration {
+		return getQueueDelay(now, []time.Duration{45, 20, 15, 13}[index]*time.Second)
+	})
+	if slices.Contains(isDegraded, true) || probeCount > 400 {
+		t.Errorf("isDegraded is %v, and the first gateway sent %d probes, expected no degraded gateway and about 350", isDegraded, probeCount)
+	}
+}
+
+func TestOnlySaturatedLinkIsDegraded(t *testing.T) {
+	isDegraded, _ := simulateQueues(4, func(index int, now time.Duration) time.Duration {
+		return getQueueDelay(now, []time.Duration{45, 0, 0, 0}[index]*time.Second)
+	})
+	if expected := []bool{true, false, false, false}; !slices.Equal(isDegraded, expected) {
+		t.Errorf("isDegraded is %v, expected %v", isDegraded, expected)
+	}
+}
+
+func TestEarlierSaturationExcusesNoRandomLoss(t *testing.T) {
+	var gateway testGateway
+	input := Input{Sample: Sample{UnderlayLossPercent: 36, WasRecentlySaturated: true}, Peers: newPeers(3, Sample{WasRecentlySaturated: true})}
+	if status := gateway.runFor(3*time.Second, input); status.Reason != ReasonUnderlayLoss {
+		t.Errorf("the reason is %q, expected %q", status.Reason, ReasonUnderlayLoss)
+	}
+}
