@@ -66,3 +66,12 @@ func TestResumeDropsAnOldBuffer(t *testing.T) {
 	gateway.sendSegment(destination, vm, 2, 2)
 	guest.expectSequence(t, 2)
 }
+
+// A transferred session keeps the address of its first gateway.
+func TestDestinationKeepsAGuestsCopyForAnyGatewayAddress(t *testing.T) {
+	path, destination, _ := pauseWithBufferedSegment(t)
+	outer := path.gateway.newHeader(path.vm, 2)
+	outer.HopCount = tunnel.GuestCopyHopCount
+	path.gateway.data.Send(destination.Host().Endpoint, encodeDatagram(outer, newSegment(path.vm.Address, ingressAddress.Next(), 1)))
+	waitForBuffer(t, destination, 2)
+}

@@ -151,7 +151,7 @@ func (attached *Attachment) ForwardOverdueSegments(next model.Location) {
 	defer attached.plane.releaseSender(sender)
 	attached.mutex.Lock()
 	defer attached.mutex.Unlock()
-	header := tunnel.Header{VNI: attached.vm.VNI, VM: next.VM, Epoch: next.Epoch, HopCount: 1}
+	header := tunnel.Header{VNI: attached.vm.VNI, VM: next.VM, Epoch: next.Epoch, HopCount: tunnel.GuestCopyHopCount}
 	for _, data := range attached.retransmitter.overdue {
 		var outbound packet.Packet
 		if packet.Parse(data, &outbound) == nil {

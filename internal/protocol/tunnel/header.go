@@ -37,6 +37,8 @@ const (
 	Overhead = OuterHeaderSize + HeaderSize
 	// MaxHopCount is the number of times that old hosts may forward one packet.
 	MaxHopCount = 8
+	// GuestCopyHopCount marks a copy of a guest's segment, which a source sends to the VM's destination.
+	GuestCopyHopCount = 255
 	// MaxBufferAge is the time for which a destination keeps the packets for a paused VM. It is too short
 	// for sequence numbers to wrap if the guest meanwhile runs on its source again.
 	MaxBufferAge = 1500 * time.Millisecond
