@@ -12,6 +12,8 @@ const (
 	minGuestTimeout = 200 * time.Millisecond
 	// MaxReachableAge is the longest silence before a pause in which no timer of the guest can have backed off.
 	MaxReachableAge = minGuestTimeout
+	// MaxUnprobedOutage is the longest silence of a VM after which a later pause may omit the probes of idle connections.
+	MaxUnprobedOutage = maxUnprobedPause
 	// maxUnprobedPause is the longest pause after which an idle connection needs no probe. A guest can run unheard
 	// in a pause, and its next retransmission is then up to the pause's length and one timeout away.
 	maxUnprobedPause = 1500 * time.Millisecond
@@ -300,7 +302,7 @@ func (r *guestTimerRepair) handleResume(conn repairConn, now time.Duration) {
 	// The result outlasts a second move that precedes the answer.
 	r.wasReachable = r.wasReachable && now-view.pausedAt <= maxUnprobedPause
 	switch {
-	case r.hasRetransmission || r.window != 0 || (mayBeUnacknowledged && (r.isRateSampled(&view) || r.followsLoss) && !isShortPause):
+	case r.hasRetransmission || r.window != 0 || r.hasLostGuestData(&view) || (mayBeUnacknowledged && (r.isRateSampled(&view) || r.followsLoss) && !isShortPause):
 		conn.requestAck(0)
 	case r.wasReachable:
 		r.phase = repairFinished

@@ -74,8 +74,8 @@ func (c *Conn) pauseRepair() {
 	}
 }
 
-// ConfirmReachable follows a Pause if other connections have heard the guest within MaxReachableAge before it.
-// That spares an idle connection its probe after a short pause.
+// ConfirmReachable follows a Pause if other connections have heard the guest within MaxReachableAge before it,
+// and no silence since the last Resume has exceeded MaxUnprobedOutage. That spares an idle connection its probe after a short pause.
 func (c *Conn) ConfirmReachable() {
 	if c.repair != nil {
 		c.repair.confirmReachable(c.pausedAt)

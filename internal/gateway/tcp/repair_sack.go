@@ -1,7 +1,6 @@
 package tcp
 
 import (
-	"encoding/binary"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -86,11 +85,10 @@ func (r *guestTimerRepair) getProbeSize() int {
 
 // reportsProbe reports whether a bare ACK answers a probe of the current phase.
 func (r *guestTimerRepair) reportsProbe(in *incoming) bool {
-	blocks := in.sackBlocks
-	if len(blocks) == 0 {
-		return r.attemptCount > 2 // A guest can disable its reports of duplicates.
+	if size := in.getDuplicateSize(); size != 0 {
+		return int(size) == r.getProbeSize()
 	}
-	return binary.BigEndian.Uint32(blocks[4:])-binary.BigEndian.Uint32(blocks) == uint32(r.getProbeSize())
+	return r.attemptCount > 2 // A guest can disable its reports of duplicates.
 }
 
 // handleRequestAnswer takes the answer to a request for which no segment has arrived.

@@ -173,6 +173,18 @@ func (in *incoming) getPayloadEnd() seqnum.Value {
 	return in.sequence.Add(seqnum.Size(len(in.payload)))
 }
 
+// getDuplicateSize returns the size of the first SACK block if the acknowledgment covers it (RFC 2883, section 5), or else 0.
+func (in *incoming) getDuplicateSize() seqnum.Size {
+	if len(in.sackBlocks) < 8 {
+		return 0
+	}
+	start, end := seqnum.Value(binary.BigEndian.Uint32(in.sackBlocks)), seqnum.Value(binary.BigEndian.Uint32(in.sackBlocks[4:]))
+	if in.acknowledgment.LessThan(end) {
+		return 0
+	}
+	return start.Size(end)
+}
+
 // parseSegment reports whether packet holds a well-formed segment with a correct checksum.
 func (c *Conn) parseSegment(packet []byte, in *incoming) bool {
 	data := header.TCP(packet[header.IPv4(packet).HeaderLength():])

@@ -1,11 +1,8 @@
 package tcp
 
 import (
-	"encoding/binary"
 	"math"
 	"time"
-
-	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 )
 
 // The FIN of close and that of shutdown are the same. But Linux reduces a closed socket to a TIME-WAIT
@@ -46,8 +43,7 @@ func (e *Endpoint) ProbeSocket() (mayRead bool) {
 
 // recordSocketState takes an acceptable segment. A missing D-SACK block shows a closed socket only if the guest has sent one before.
 func (c *Conn) recordSocketState(in *incoming) {
-	// RFC 2883, section 5: the first block reports a duplicate if the acknowledgment covers it.
-	if len(in.sackBlocks) >= 8 && seqnum.Value(binary.BigEndian.Uint32(in.sackBlocks[4:])).LessThanEq(in.acknowledgment) {
+	if in.getDuplicateSize() != 0 {
 		c.hasDSACK, c.isSocketClosed = true, false
 	} else if c.send.probeCount > 0 && c.canProbeSocket() {
 		c.isSocketClosed = c.hasDSACK
