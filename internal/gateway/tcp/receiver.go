@@ -53,6 +53,8 @@ type receiver struct {
 
 	// reassembly is nil unless data has arrived beyond a gap.
 	reassembly *reassembly
+	// fragmentEnd is the highest end of any data that has arrived beyond a gap. It is outdated below acknowledged.
+	fragmentEnd seqnum.Value
 	// finSequence is valid if hasEarlyFin.
 	finSequence seqnum.Value
 	hasEarlyFin bool
@@ -206,6 +208,9 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 	}
 	r.lastData = now
 	if start != r.next {
+		if end := start.Add(seqnum.Size(len(data))); !r.fragmentEnd.InRange(end, r.edge+1) {
+			r.fragmentEnd = end
+		}
 		hasGrown := r.storeFragment(start, data)
 		if c.updateGapTimer(now); c.isHidingGap() {
 			return

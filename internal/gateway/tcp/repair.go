@@ -47,8 +47,9 @@ type repairConn interface {
 
 // repairView is a copy of the fields of a Conn that a guestTimerRepair reads.
 type repairView struct {
-	// These five are the fields of receiver, and window is the result of receiver.getWindow.
+	// These are the fields of receiver, and window is the result of receiver.getWindow.
 	next, acknowledged, edge, advertisedEdge seqnum.Value
+	fragmentEnd                              seqnum.Value
 	lastData                                 time.Duration
 	window                                   seqnum.Size
 	earlierAcks                              []seqnum.Value
@@ -151,6 +152,8 @@ type guestTimerRepair struct {
 	// guestNext, answeredAt and elapsed are from the answer. elapsed is the time since lastData on the guest's clock.
 	guestNext           seqnum.Value
 	answeredAt, elapsed time.Duration
+	// roundTrip is at least the time from the last probe to the answer.
+	roundTrip time.Duration
 
 	// timestamp and identification are the newest in the guest's packets. A host's copy has an old IP identification.
 	timestamp         uint32
@@ -177,6 +180,8 @@ type guestTimerRepair struct {
 	segmentsLeft uint8
 	// windowEnd is the time at which that limit ends for a guest without lost data.
 	windowEnd time.Duration
+	// releasedAt is the time of the last release. interruptedAt is that of the last pause that may have lost one, or 0.
+	releasedAt, interruptedAt time.Duration
 	// hasRecentFragment means that the guest has sent data beyond a gap since its answer.
 	hasRecentFragment bool
 	// From exactAckEnd on, packets with the small window acknowledge one byte less, because Linux restarts
@@ -209,6 +214,7 @@ func newGuestTimerRepair(view *repairView, previous *guestTimerRepair) *guestTim
 	if previous != nil {
 		r.window = previous.window
 		r.guestNext = previous.guestNext
+		r.releasedAt, r.interruptedAt = previous.releasedAt, previous.interruptedAt
 		r.previousRoundTrip = max(r.previousRoundTrip, previous.previousRoundTrip)
 	}
 	return r
@@ -280,10 +286,15 @@ func (r *guestTimerRepair) handlePause(view *repairView, isFirstOutage bool) {
 	if !isFirstOutage {
 		return
 	}
+	// The guest may lack the release. Data would then deliver it with an old echo or none, which keeps the guest's backoff.
+	mayLackRelease := r.releasedAt != 0 && view.pausedAt-r.releasedAt < recentActivityPeriod
+	if mayLackRelease {
+		r.interruptedAt = view.pausedAt
+	}
 	r.idleTime = view.pausedAt - r.lastData
 	r.wasReachable = r.idleTime < minGuestTimeout
 	r.isHeldAckUnsafe = (r.wasReachable && r.isRateSampled(view) && r.heldAcknowledgment != view.write.start) ||
-		(r.followsLoss && r.idleTime < recentActivityPeriod)
+		(r.followsLoss && r.idleTime < recentActivityPeriod) || mayLackRelease
 }
 
 // confirmReachable implements Conn.ConfirmReachable. A repair from an earlier outage still needs its answer.

@@ -213,6 +213,7 @@ func (c *Conn) getRepairView() repairView {
 		acknowledged:       receive.acknowledged,
 		edge:               receive.edge,
 		advertisedEdge:     receive.advertisedEdge,
+		fragmentEnd:        receive.fragmentEnd,
 		lastData:           receive.lastData,
 		window:             receive.getWindow(),
 		earlierAcks:        receive.earlierAcks[:receive.earlierAckCount],

@@ -125,6 +125,10 @@ func (r *guestTimerRepair) checkAnswer(view *repairView, in *incoming, now time.
 		}
 		return false
 	}
+	r.roundTrip = view.minRoundTrip
+	if r.attemptedAt != 0 {
+		r.roundTrip = max(r.roundTrip, now-r.attemptedAt)
+	}
 	r.enterPhase(repairAnswered)
 	if end := in.getPayloadEnd(); r.guestNext.LessThan(end) {
 		r.guestNext = end

@@ -13,6 +13,10 @@ const (
 	maxSegmentInterval = 1200 * time.Millisecond
 	// smallWindowTimeout ends smallRepairWindow for a guest that only resembles Linux, and never fills it.
 	smallWindowTimeout = time.Minute
+	// maxHoldTime bounds the repeats of a request, and the wait for a guest that is overdue to fill smallRepairWindow.
+	maxHoldTime = time.Second
+	// requestRoundTripCount is the time from a request to the guest's next full flight, in round trips.
+	requestRoundTripCount = 6
 	// maxTimeoutMeasurement bounds the wait for the two transmissions that show the guest's timeout.
 	maxTimeoutMeasurement = time.Second
 	// guestTimerLatency is the time in which a guest runs the timers that a step of its clock has expired.
@@ -48,6 +52,7 @@ func (r *guestTimerRepair) startAttemptTimer(now time.Duration) {
 	factor := r.getAttemptFactor()
 	r.deadline = now + min(repeatInterval<<(r.attemptCount/factor), MaxRetransmissionTimeout/time.Duration(factor))
 	r.attemptCount++
+	r.attemptedAt = now
 }
 
 // isUrgent reports whether the guest may be waiting for advance. Other probes wait for an Allowance.
@@ -82,6 +87,8 @@ func (r *guestTimerRepair) advance(conn repairConn, isUrgent bool, now time.Dura
 		r.releaseAck(conn, &view, r.chooseFallbackWindow(&view), now)
 	case r.phase == repairResampling:
 		r.acknowledgeRequestedData(conn, &view, now)
+	case r.phase == repairRequesting && r.attemptCount >= maxRequestCount && now-r.answeredAt >= maxHoldTime:
+		r.enterPhase(repairAnswered)
 	case r.phase == repairReleased && !r.hasLostGuestData(&view):
 		r.repeatRelease(conn, &view, now)
 	case r.phase == repairReleased && r.attemptCount < maxRepairAttemptCount:
@@ -96,7 +103,7 @@ func (r *guestTimerRepair) advance(conn repairConn, isUrgent bool, now time.Dura
 	}
 	r.maySkipProbe = false
 	if r.isDue {
-		r.advance(conn, true, now) // The step has entered repairRequesting.
+		r.advance(conn, true, now) // The step has entered another phase.
 	}
 }
 
@@ -106,7 +113,6 @@ func (r *guestTimerRepair) probeGuest(conn repairConn, view *repairView, now tim
 	}
 	conn.emitRepairProbe(r.getProbeSize(), now)
 	r.startAttemptTimer(now)
-	r.attemptedAt = now
 }
 
 // isSenderLinux excludes gVisor, which has Linux's options, but no IP identification, and cuts no retransmission to the window.
@@ -131,6 +137,8 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 	case view.window < smallRepairWindow:
 		// The guest's persist timer backs off until the window opens.
 		return mss, true
+	case r.followsLoss && !hasLostData && !r.hasSentForRequest && r.isPacingDelayTolerable(view, outage):
+		return mss, true
 	case r.followsLoss && mayRequest && (r.hasTimedOut || hasLostData):
 		// Unlike the small window, a request costs a guest without BBR only a round trip.
 		r.beginRequest()
@@ -154,7 +162,7 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 		return r.chooseWindowWithoutFlight(view, now)
 	}
 	segmentInterval := outage / segmentCount
-	if segmentInterval < minGuestTimeout || !isLinux {
+	if r.isPacingDelayTolerable(view, outage) || !isLinux {
 		return mss, true
 	}
 	r.deadline = r.answeredAt + maxTimeoutMeasurement
@@ -174,6 +182,18 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 		return smallRepairWindow, true
 	}
 	return mss, isMeasured
+}
+
+// isPacingDelayTolerable reports whether a window of one segment costs BBR less time than a request would.
+// The guest's rate sample counts only the segments that have had no SACK.
+func (r *guestTimerRepair) isPacingDelayTolerable(view *repairView, outage time.Duration) bool {
+	start, mss := r.guestUnacknowledged, view.write.mss
+	if view.fragmentEnd.InRange(start, view.next+1) {
+		start = view.fragmentEnd
+	}
+	segmentCount := time.Duration((start.Size(view.next) + mss - 1) / mss)
+	requestTime := min(max(minGuestTimeout, requestRoundTripCount*r.roundTrip), maxSegmentInterval)
+	return outage < segmentCount*requestTime
 }
 
 // hasShortTimeout reports whether the small window would cost the guest less than 2 s. With timestamps,
@@ -231,7 +251,7 @@ func (r *guestTimerRepair) releaseAck(conn repairConn, view *repairView, window 
 	r.attemptCount = 0
 	r.segmentsLeft = 2
 	r.exactAckEnd = now + exactAckPeriod
-	r.windowEnd = now + smallWindowTimeout
+	r.releasedAt, r.windowEnd = now, now+r.getWindowTimeout()
 	r.deadline = r.windowEnd
 	if r.isAckUnconfirmed {
 		r.sendNext, r.releaseTimestamp = view.sendNext, conn.advanceTimestamp(now)
@@ -240,6 +260,15 @@ func (r *guestTimerRepair) releaseAck(conn repairConn, view *repairView, window 
 	if hasLostData {
 		r.deadline, r.attemptedAt = now+MaxRetransmissionTimeout, now
 	}
+}
+
+// getWindowTimeout returns how long the guest may leave the window unused. An idle guest needs the small window until it
+// writes. But one that has sent for a request is not idle, and after an interrupted release its persist timer is unknown.
+func (r *guestTimerRepair) getWindowTimeout() time.Duration {
+	if r.window == smallRepairWindow && (r.hasSentForRequest || r.interruptedAt != 0) {
+		return maxHoldTime
+	}
+	return smallWindowTimeout
 }
 
 // repeatRelease handles a guest without lost data that has sent none since the release. It repeats the
@@ -261,6 +290,10 @@ func (r *guestTimerRepair) repeatRelease(conn repairConn, view *repairView, now 
 	case r.window == 0:
 		r.phase = repairFinished
 	case now < r.windowEnd:
+		r.deadline, r.attemptedAt = r.windowEnd, 0
+	case r.getWindowTimeout() == maxHoldTime:
+		conn.requestAck(shortRepeatCount)
+		r.window, r.windowEnd = view.write.mss, now+smallWindowTimeout
 		r.deadline, r.attemptedAt = r.windowEnd, 0
 	default:
 		conn.requestAck(shortRepeatCount)

@@ -29,7 +29,7 @@ func TestSnapshotCoversEveryField(t *testing.T) {
 		send.mss send.congestionWindow send.slowStartThreshold send.avoidanceCredit send.isCongestionLimited send.scoreboard
 		send.timer send.timerAt send.backoff send.isProbeDue send.probeCount send.isResuming
 		receive.isGuestBacklogged receive.isAckDue receive.isSACKDue receive.isRepeatDue receive.isInteractive receive.unackedSegmentCount
-		receive.repeatsLeft receive.repeatShift receive.timerAt receive.nextChallenge`
+		receive.repeatsLeft receive.repeatShift receive.timerAt receive.nextChallenge receive.fragmentEnd`
 	testenv.RequireListedFields(t, reflect.TypeFor[Conn](), exported, constant, rebuilt)
 }
 
