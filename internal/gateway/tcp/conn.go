@@ -86,8 +86,9 @@ type Conn struct {
 	receive    receiver
 	write      guestWrite
 
-	guestPackets guestPackets
-	gvisor       gvisorSender
+	guestPackets  guestPackets
+	lastDuplicate guestDuplicate
+	gvisor        gvisorSender
 	// repair is not nil from a sign of an outage until the guest has recovered from it.
 	repair *guestTimerRepair
 	// otherSynAcks is nil unless the connection is unconfirmed, and the guest has stated several initial sequence numbers.

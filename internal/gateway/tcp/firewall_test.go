@@ -1,15 +1,18 @@
 package tcp_test
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"os"
 	"os/exec"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
+	"github.com/ovgate/ovgate/internal/gateway/tcp"
 	"github.com/ovgate/ovgate/internal/protocol/packet"
 	"github.com/ovgate/ovgate/test/testenv"
 )
@@ -67,4 +70,56 @@ func TestHandshakeThatAFirewallHasForgottenIsRepeated(t *testing.T) {
 		return errors.Join(err, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
 	})
 	d.requireGreetingAndEcho("")
+}
+
+// Netfilter passes a data packet whose ACK is a window old without tracking it. It then tracks none of
+// the guest's data, which acknowledges that packet, and drops every ACK for that data.
+func TestFirewallThatHasMissedADataPacketIsResynchronized(t *testing.T) {
+	t.Parallel()
+	const startupSize, flightSize, ackDistance = 70_000, 5000, 67_000
+	for name, isMiddleOfWrite := range map[string]bool{"middle of a write": true, "start of a write": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := startDriver(t, newLinuxPeerFactory(), guestEndpoint.Port())
+			d.startFirewall()
+			d.useCongestionControl("cubic")
+			g := &pacedGuest{driver: d, socket: d.acceptSocket(), grantedSize: tcp.InitialWindow}
+			g.writeBytes(startupSize)
+			g.receiveUpTo(g.writtenSize)
+			if !isMiddleOfWrite {
+				g.conn.Write([]byte("a"))
+			}
+			g.runFor(100 * time.Millisecond)
+
+			var overtaken []byte
+			g.filter = func(direction int, data []byte) bool {
+				if direction == toGuest && bytes.HasSuffix(data, []byte("late")) {
+					overtaken = data
+				}
+				return direction != toGuest
+			}
+			g.writeBytes(flightSize)
+			g.receiveUpTo(g.writtenSize)
+			g.conn.Write([]byte("late"))
+			g.runUntil(func() bool { return overtaken != nil })
+			var parsed packet.Packet
+			if err := packet.Parse(overtaken, &parsed); err != nil {
+				t.Fatal(err)
+			}
+			parsed.TCP.SetAckNumber(parsed.TCP.AckNumber() - ackDistance)
+			parsed.WriteSegment(overtaken, 0)
+			g.peer.deliver(overtaken)
+			g.writeBytes(100)
+			g.receiveUpTo(g.writtenSize)
+
+			g.filter = nil
+			g.conn.GrantWindow(tcp.InitialWindow)
+			g.writeBytes(tcp.InitialWindow)
+			start := g.idleTime
+			g.runUntil(func() bool { return len(g.received) >= g.writtenSize || g.idleTime-start > stallLimit })
+			if stall := g.idleTime - start; stall > stallLimit {
+				t.Errorf("%d of %d bytes have arrived after %s", len(g.received), g.writtenSize, stall)
+			}
+		})
+	}
 }

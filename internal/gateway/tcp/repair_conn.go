@@ -109,6 +109,9 @@ func (c *Conn) observeSegment(in *incoming, now time.Duration) {
 	if isFirst && c.repair == nil && c.pausedAt > receive.lastData && in.sequence.InRange(receive.next+1, receive.edge+1) {
 		c.beginRepair(false)
 	}
+	if isCopy := int16(in.identification-c.guestPackets.identification) <= 0; kind == segmentDuplicate && !isCopy && !c.isPaused {
+		c.observeDuplicate(in, now)
+	}
 	if delay := c.guestPackets.addPacket(in, kind == segmentDuplicate, now); delay != 0 {
 		c.owner.OnPacingDelay(delay)
 	}
