@@ -74,8 +74,8 @@ func (c *Conn) pauseRepair() {
 	}
 }
 
-// ConfirmReachable follows a Pause if other connections have heard the guest within MaxReachableAge before it.
-// That spares an idle connection its probe after a short pause.
+// ConfirmReachable follows a Pause if other connections have heard the guest within MaxReachableAge before it,
+// and no silence since the last Resume has exceeded MaxUnprobedOutage. That spares an idle connection its probe after a short pause.
 func (c *Conn) ConfirmReachable() {
 	if c.repair != nil {
 		c.repair.confirmReachable(c.pausedAt)
@@ -108,6 +108,9 @@ func (c *Conn) observeSegment(in *incoming, now time.Duration) {
 	// The outage has begun before the answer to the handshake's probe, and has lost the guest's first bytes.
 	if isFirst && c.repair == nil && c.pausedAt > receive.lastData && in.sequence.InRange(receive.next+1, receive.edge+1) {
 		c.beginRepair(false)
+	}
+	if isCopy := int16(in.identification-c.guestPackets.identification) <= 0; kind == segmentDuplicate && !isCopy && !c.isPaused {
+		c.observeDuplicate(in, now)
 	}
 	if delay := c.guestPackets.addPacket(in, kind == segmentDuplicate, now); delay != 0 {
 		c.owner.OnPacingDelay(delay)
@@ -213,6 +216,7 @@ func (c *Conn) getRepairView() repairView {
 		acknowledged:       receive.acknowledged,
 		edge:               receive.edge,
 		advertisedEdge:     receive.advertisedEdge,
+		fragmentEnd:        receive.fragmentEnd,
 		lastData:           receive.lastData,
 		window:             receive.getWindow(),
 		earlierAcks:        receive.earlierAcks[:receive.earlierAckCount],
