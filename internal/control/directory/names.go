@@ -4,11 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"sync"
 
 	"connectrpc.com/connect"
 )
 
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+// namePattern is compiled at its first use, since its counted repetition would delay each start of ovgate.
+var namePattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+})
 
 // NewError returns an error with a Connect code.
 func NewError(code connect.Code, format string, arguments ...any) error {
@@ -18,7 +22,7 @@ func NewError(code connect.Code, format string, arguments ...any) error {
 // ValidateName checks the name of an object of the given kind. A valid name is safe as a part of
 // a key, a file name, a host name pattern and a command argument.
 func ValidateName(kind, name string) error {
-	if !namePattern.MatchString(name) {
+	if !namePattern().MatchString(name) {
 		return NewError(connect.CodeInvalidArgument,
 			"%s name %.80q is invalid: expected 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", kind, name)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -19,7 +20,10 @@ const (
 	maxRuleCount  = 64
 )
 
-var rulePattern = regexp.MustCompile(`^(service/)?[A-Za-z0-9*][A-Za-z0-9*._-]{0,62}:[0-9]{1,5}(-[0-9]{1,5})?$`)
+// rulePattern is compiled at its first use, since its counted repetition would delay each start of ovgate.
+var rulePattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^(service/)?[A-Za-z0-9*][A-Za-z0-9*._-]{0,62}:[0-9]{1,5}(-[0-9]{1,5})?$`)
+})
 
 // rule is an element of Token.Allow.
 type rule struct {
@@ -41,7 +45,7 @@ func parseRule(text string) (parsed rule) {
 }
 
 func validateRule(text string) error {
-	if parsed := parseRule(text); !rulePattern.MatchString(text) || parsed.firstPort < 1 || parsed.firstPort > parsed.lastPort || parsed.lastPort > math.MaxUint16 {
+	if parsed := parseRule(text); !rulePattern().MatchString(text) || parsed.firstPort < 1 || parsed.firstPort > parsed.lastPort || parsed.lastPort > math.MaxUint16 {
 		return NewError(connect.CodeInvalidArgument,
 			"rule %.80q is invalid: expected [service/]PATTERN:PORT[-PORT], with a name in which * matches any text, and ascending ports from 1 to %d", text, math.MaxUint16)
 	}
