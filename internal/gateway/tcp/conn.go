@@ -86,8 +86,9 @@ type Conn struct {
 	receive    receiver
 	write      guestWrite
 
-	guestPackets guestPackets
-	gvisor       gvisorSender
+	guestPackets  guestPackets
+	lastDuplicate guestDuplicate
+	gvisor        gvisorSender
 	// repair is not nil from a sign of an outage until the guest has recovered from it.
 	repair *guestTimerRepair
 	// otherSynAcks is nil unless the connection is unconfirmed, and the guest has stated several initial sequence numbers.
@@ -206,7 +207,7 @@ func (c *Conn) RunTimers(now time.Duration) {
 	}
 	c.runRepairTimer(now)
 	c.runGapTimer(now)
-	if c.receive.timerAt != 0 && c.receive.timerAt <= now {
+	if c.receive.timerAt != 0 && c.receive.timerAt <= now && !c.deferHandshakeAck(now) {
 		c.receive.handleTimer()
 	}
 	if c.send.timerAt != 0 && c.send.timerAt <= now && !c.deferRetransmission(now) && !c.deferProbe(now) && c.send.handleTimer(now) {
