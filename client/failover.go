@@ -24,6 +24,9 @@ const (
 	maxFailoverRetryDelay = 1600 * time.Millisecond
 )
 
+// maxWitnessConnectionCount leaves a failover half of its time for the gateways of a search, if every witness that it tries is silent.
+const maxWitnessConnectionCount = 3
+
 // failover is guarded by its session's mutex. All times are values of readClock.
 type failover struct {
 	// ticket is nil until the holder has sent one.
@@ -38,9 +41,9 @@ type failover struct {
 
 type failoverAttempt struct {
 	startedAt, retryDelay time.Duration
-	// successorIndex selects the gateway of the next connection. hasConnected is set once the first has been started.
-	successorIndex int
-	hasConnected   bool
+	// successorIndex selects the gateway of the next connection. connectionCount is the number of those that have been started.
+	successorIndex, connectionCount int
+	hasSentAttach                   bool
 	// lastError is the last gateway's explanation. hasFailed is set once no further connection follows.
 	lastError error
 	hasFailed bool
@@ -80,9 +83,14 @@ func (watch *watch) addSuccessor(gateway *ovgatev1.GatewayAddress) {
 	}
 }
 
-// knowsSuccessor reports whether a failover can begin without a search. It requires the mutex.
+// knowsSuccessor reports whether a failover's next connection needs no search. A handshake that fails during
+// congestion says nothing about its gateway, and a search would cost more than the next one. It requires the mutex.
 func (conn *Conn) knowsSuccessor() bool {
-	return conn.mayFailOver() && conn.failover.gatewayCount > 0 && (conn.failover.attempt == nil || !conn.failover.attempt.hasConnected)
+	if !conn.mayFailOver() || conn.failover.gatewayCount == 0 {
+		return false
+	}
+	attempt := conn.failover.attempt
+	return attempt == nil || attempt.connectionCount == 0 || !attempt.hasSentAttach && attempt.connectionCount < maxWitnessConnectionCount && conn.monitor.isCongested()
 }
 
 // selectSuccessor returns nil if no gateway is known. It requires the mutexes of the monitor and of conn.
@@ -127,9 +135,9 @@ func (watch *watch) continueFailover(c *connection, silence *silence, now time.D
 		successor = watch.selectSuccessor(conn, isDenied)
 	}
 	if successor != nil {
-		attempt.successorIndex, attempt.hasConnected = attempt.successorIndex+1, true
+		attempt.successorIndex, attempt.connectionCount = attempt.successorIndex+1, attempt.connectionCount+1
 	}
-	silence.isFailingOver = !attempt.hasFailed && (successor != nil || conn.reattachment.cancel != nil)
+	silence.isFailingOver = !attempt.hasFailed && (successor != nil || conn.reattachment.cancel != nil || conn.knowsSuccessor())
 	silence.defersSearch = false
 	conn.mutex.Unlock()
 	if successor != nil {
@@ -164,6 +172,9 @@ func (conn *Conn) warnIfFailoverWaits(attempt *failoverAttempt) {
 func (conn *Conn) describeFailover(gateway *holder) *ovgatev1.FailoverRequest {
 	if !gateway.isFailover {
 		return nil
+	}
+	if attempt := conn.failover.attempt; attempt != nil {
+		attempt.hasSentAttach = true
 	}
 	// The successor needs memory for all of the credit, and its Attached frame states a new one.
 	upload := &conn.upload

@@ -44,8 +44,10 @@ type pacer struct {
 	newestSample       latencySample
 	samples            map[string]latencySample
 	datagramAnsweredAt time.Duration
-	budgets            map[uint64]*queryBudget // by incarnation
-	brokerBackoff      brokerBackoff
+	// lagDecayedAt is the time at which the lag of every timer has decayed to zero.
+	lagDecayedAt  time.Duration
+	budgets       map[uint64]*queryBudget // by incarnation
+	brokerBackoff brokerBackoff
 }
 
 // latencySample is the latency of the newest request that has an answer. Its times are values of readClock.
@@ -113,6 +115,29 @@ func (pacer *pacer) getTimeout() time.Duration {
 	return pacer.newestSample.getTimeout(readClock())
 }
 
+// recordLag takes the time by which a timer was late. A process that is short of CPU time knows that before any answer
+// shows it. The lag makes the queries fewer and cheaper, but postpones no round, reattachment or reset.
+func (pacer *pacer) recordLag(lag time.Duration) {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	pacer.lagDecayedAt = max(pacer.lagDecayedAt, readClock()+latencyDecayFactor*min(lag, maxLatency))
+}
+
+// getLag returns the highest decayed lag.
+func (pacer *pacer) getLag() time.Duration {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	return max(pacer.lagDecayedAt-readClock(), 0) / latencyDecayFactor
+}
+
+// getRetryTimeout is the time after which a search repeats a query that the network or this process may have delayed.
+func (pacer *pacer) getRetryTimeout() time.Duration {
+	return max(pacer.getTimeout(), 2*pacer.getLag())
+}
+
+// isCongested reports whether a missing answer is more likely late than lost.
+func (pacer *pacer) isCongested() bool { return pacer.getRetryTimeout() >= congestionTimeout }
+
 // getLastTimeout is getTimeout without the decay. It suits a loop whose backoff outlasts a sample, and for which no user waits.
 func (pacer *pacer) getLastTimeout() time.Duration {
 	pacer.mutex.Lock()
@@ -152,6 +177,7 @@ func (pacer *pacer) resetNetwork() {
 	defer pacer.mutex.Unlock()
 	pacer.passesDatagrams.Store(false)
 	pacer.newestSample.latency, pacer.datagramAnsweredAt, pacer.brokerBackoff = 0, 0, brokerBackoff{}
+	pacer.lagDecayedAt = 0
 	clear(pacer.samples)
 	for _, budget := range pacer.budgets {
 		budget.polledAt, budget.buckets = 0, [bucketCount]time.Duration{}
@@ -194,7 +220,7 @@ func (pacer *pacer) getBudget(incarnation uint64) *queryBudget {
 
 // allowPoll separates the queries to the gateway itself by minInterval, and by the timeout if that exceeds queryInterval.
 func (budget *queryBudget) allowPoll(endpoint string, minInterval time.Duration) bool {
-	interval, now := max(minInterval, budget.getGatewayTimeout(endpoint)), readClock()
+	interval, now := max(minInterval, budget.getGatewayTimeout(endpoint), budget.getLag()), readClock()
 	budget.mutex.Lock()
 	defer budget.mutex.Unlock()
 	if interval > queryInterval && budget.polledAt != 0 && now-budget.polledAt < interval {
@@ -217,7 +243,7 @@ func (budget *queryBudget) takeTokens(name bucket, count, burst int, interval ti
 
 // allowWitnesses returns how many of count witnesses may be asked.
 func (budget *queryBudget) allowWitnesses(count, burst int) int {
-	if budget.getTimeout() >= congestionTimeout {
+	if budget.isCongested() {
 		count = min(count, 1)
 	}
 	return budget.takeTokens(bucketWitnesses, count, burst, pollInterval)
@@ -239,7 +265,7 @@ var unlimitedStream = streamPermit{dialTimeout: attemptTimeout}
 func (budget *queryBudget) allowStream(name bucket, isProxied bool) (permit streamPermit, ok bool) {
 	timeout, passesDatagrams := budget.getTimeout(), budget.passesDatagrams.Load() && !isProxied
 	switch {
-	case passesDatagrams && timeout >= congestionTimeout:
+	case passesDatagrams && budget.isCongested():
 		return streamPermit{}, false
 	case budget.takeTokens(name, 1, streamBursts[name], streamInterval) > 0:
 		if !passesDatagrams {

@@ -79,7 +79,7 @@ func newCandidate(gateway *ovgatev1.GatewayAddress) *holder {
 
 // searchSessions runs beside a watch's queries. A session stays with the watch until a gateway proves that it has it.
 func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
-	search := &searcher{monitor: monitor, budget: watch.budget, getTimeout: monitor.getTimeout, onTransferCount: func(count uint64) {
+	search := &searcher{monitor: monitor, budget: watch.budget, getTimeout: monitor.getRetryTimeout, onTransferCount: func(count uint64) {
 		monitor.mutex.Lock()
 		defer monitor.mutex.Unlock()
 		watch.transferCount = max(watch.transferCount, count)

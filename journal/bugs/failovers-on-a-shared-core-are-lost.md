@@ -1,0 +1,21 @@
+# Half of 5,000 failovers on one core are lost
+
+**Found by** the independent test of the system's limits. 5,000 users, each with its own `Client`, share one core, and their gateway's machine is lost. The failovers need 10 s of that core. With the [first pacer](../client-congestion-control.md), 2,506 and 2,593 sessions were lost.
+
+**Cause.** A profile gave the TLS handshakes 7% of the clients' CPU time, and the queries' sockets about 50%. A trace of single clients showed why:
+
+- The pacer learned of the shortage only from answers, and a goroutine with an answer waited for up to 12 s in the run queue. Meanwhile other goroutines of the same client ran with a timeout of 0, and added polls and TCP queries.
+- Each handshake that timed out started a search, which is 8 datagrams, and up to 20 sockets with their retries. That lengthened the queue, so most handshakes timed out.
+- A search also began 2 s into the silence, while a witness already expected the verdict.
+
+**Fix.**
+
+- The pacer takes the lag of the watch's timers as a second signal. From 500 ms it counts as congestion: one witness in a round, and no TCP where datagrams pass. It also stretches a search's retries, and separates polls by the lag itself. It postpones no round, reattachment or reset.
+- During congestion, a failover tries up to three witnesses before it searches, unless it has sent an Attach frame.
+- A session with failover starts no search while a witness expects the verdict.
+
+The three were measured only together. The results are in [the table](../client-congestion-control.md#second-round).
+
+Longer timeouts for the handshakes were not tried again: the gateway gives up after 5 s, so they could gain only 1 s. A gate for all `Client`s of a process would have helped this test, but not separate processes.
+
+**Tests.** `TestFailedHandshakeOfAFailoverStartsNoSearchDuringCongestion`, `TestFailoverStartsNoSearchWhileAWitnessExpectsTheVerdict`, `TestLagOfTheProcessPreventsTCPQueries` and `TestLagOfTheProcessDelaysNoRecovery`.
