@@ -46,7 +46,8 @@ type broker struct {
 	// name is set if the client resolves address. isResolved marks an address that came from a name.
 	name       *brokerName
 	isResolved bool
-	// Both are values of readClock.
+	// All are values of readClock. Before pooledUntil, a pooled connection is probably open.
+	pooledUntil    atomic.Int64
 	penalizedUntil atomic.Int64
 	trustedUntil   atomic.Int64
 }
@@ -54,7 +55,10 @@ type broker struct {
 func (broker *broker) recordFailure() {
 	broker.penalizedUntil.Store(int64(readClock() + failurePenalty))
 	broker.trustedUntil.Store(0)
+	broker.pooledUntil.Store(0)
 }
+
+func (broker *broker) markPooled() { broker.pooledUntil.Store(int64(readClock() + idleBrokerTimeout)) }
 
 // brokerPool holds the connections to the brokers and what is known of their health.
 type brokerPool struct {
@@ -135,6 +139,7 @@ func (pool *brokerPool) dialBroker(ctx context.Context, _, _ string) (net.Conn, 
 	if err != nil {
 		return nil, err
 	}
+	route.broker.markPooled()
 	return conn, nil
 }
 
@@ -174,6 +179,9 @@ func (pool *brokerPool) Do(request *http.Request) (*http.Response, error) {
 		return pool.sendOneShot(request, route)
 	}
 	response, err := pool.transport.RoundTrip(request)
+	if err == nil {
+		route.broker.markPooled()
+	}
 	if err != nil || pool.checkRevocation == nil {
 		return response, err
 	}
@@ -227,6 +235,11 @@ func hedgeBrokers[Response any](ctx context.Context, pool *brokerPool, credentia
 	brokers := pool.listByPreference()
 	refusals, startedAt := make([]*Error, len(brokers)), readClock()
 	_, isBackingOff := pool.options.pacer.getBrokerBackoff()
+	// In a stampede, a handshake costs more than a request. One that has ended after its request's timeout serves the next.
+	isPooled := func(broker *broker) bool { return broker.pooledUntil.Load() > int64(startedAt) }
+	if index := slices.IndexFunc(brokers, isPooled); isBackingOff && index > 0 {
+		brokers[0], brokers[index] = brokers[index], brokers[0]
+	}
 	response, index, err := (&hedge[Response]{
 		latency: &pool.latency,
 		count:   len(brokers),

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
+)
+
+// startFailoverFleet returns a fleet whose session has a failover ticket, and a count of its session queries.
+func startFailoverFleet(t *testing.T) (*fakeFleet, *atomic.Int64) {
+	fleet, _ := startLateFleet(t, 4, 40*time.Millisecond, Options{Failover: true})
+	witnesses, queryCount := &ovgatev1.Witnesses{GatewayCount: 3}, &atomic.Int64{}
+	for _, gateway := range fleet.gateways[1:] {
+		witnesses.Endpoints = append(witnesses.Endpoints, gateway.getEndpoint())
+		gateway.onTrace.Store(new(func() { queryCount.Add(1) }))
+	}
+	fleet.leg.sendMessage(frame.TypeWitnesses, witnesses)
+	fleet.leg.sendMessage(frame.TypeFailoverTicket, &ovgatev1.Signed{})
+	return fleet, queryCount
+}
+
+// Every gateway refuses TCP connections, and answers datagrams.
+func TestFailedHandshakeOfAFailoverStartsNoSearchDuringCongestion(t *testing.T) {
+	for lag, expectsSearch := range map[time.Duration]bool{0: true, maxLatency: false} {
+		runSubtestInBubble(t, lag.String(), func(t *testing.T) {
+			fleet, queryCount := startFailoverFleet(t)
+			for _, gateway := range fleet.gateways {
+				gateway.listener.Close()
+			}
+			fleet.conn.monitor.recordLag(lag)
+			fleet.gateways[0].issueVerdict(false)
+			getConnectionCount := func() int {
+				fleet.conn.mutex.Lock()
+				defer fleet.conn.mutex.Unlock()
+				if attempt := fleet.conn.failover.attempt; attempt != nil {
+					return attempt.connectionCount
+				}
+				return 0
+			}
+			for end := time.Now().Add(testTimeout); getConnectionCount() < maxWitnessConnectionCount && time.Now().Before(end); {
+				time.Sleep(time.Millisecond)
+			}
+			if count := queryCount.Load(); (count > 0) != expectsSearch {
+				t.Errorf("the gateways got %d session queries before the third handshake, expected a search: %t", count, expectsSearch)
+			}
+			if time.Sleep(2 * time.Second); queryCount.Load() == 0 {
+				t.Error("the gateways got no session query after the third handshake, expected a search")
+			}
+		})
+	}
+}
+
+func TestFailoverStartsNoSearchWhileAWitnessExpectsTheVerdict(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet, queryCount := startFailoverFleet(t)
+		fleet.gateways[0].isDown.Store(true)
+		fleet.setWitnessSilence(time.Second)
+		if time.Sleep(silenceThreshold + searchInterval + time.Second); queryCount.Load() != 0 {
+			t.Errorf("the gateways got %d session queries, expected 0", queryCount.Load())
+		}
+	})
+}
+
+func TestLagOfTheProcessDelaysNoRecovery(t *testing.T) {
+	t.Parallel()
+	runSubtestInBubble(t, "crash", func(t *testing.T) {
+		fleet, _ := startLateFleet(t, 8, 40*time.Millisecond, Options{})
+		start := time.Now()
+		fleet.gateways[0].isDown.Store(true)
+		fleet.transferLimit.Store(1)
+		fleet.setWitnessSilence(silenceThreshold + lateInputDelay)
+		fleet.conn.monitor.recordLag(maxLatency)
+		time.Sleep(verdictSilence - timerSlack)
+		fleet.gateways[0].issueVerdict(false)
+		fleet.requireGatewayLost(t, start, 4*time.Second)
+	})
+	runSubtestInBubble(t, "silent connection", func(t *testing.T) {
+		const limit = silenceThreshold + 3*queryInterval
+		fleet, _ := startLateFleet(t, 8, 40*time.Millisecond, Options{})
+		start := time.Now()
+		fleet.conn.monitor.recordLag(maxLatency)
+		if fleet.gateways[0].adoptSession(); time.Since(start) > limit {
+			t.Errorf("the session continued after %s, expected at most %s", time.Since(start), limit)
+		}
+	})
+}
+
+func TestLagOfTheProcessPreventsTCPQueries(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet, network := startOutage(t, true)
+		fleet.conn.monitor.recordLag(maxLatency)
+		if time.Sleep(2 * maxLatency); network.streamCount.Load() != 0 {
+			t.Errorf("the client dialed %d TCP connections, expected 0", network.streamCount.Load())
+		}
+	})
+}
+
+func TestStampedeReusesAPooledConnection(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		var dialCount atomic.Int64
+		cluster := newFakeCluster(t)
+		client := cluster.newClient(Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			dialCount.Add(1)
+			return dialFake(ctx, network, address)
+		}}, cluster.broker.address, cluster.startBroker(nil).address, cluster.startBroker(nil).address)
+		for range 20 {
+			client.options.pacer.expectStampede()
+			if _, _, failure := client.requestTickets(t.Context(), testTarget, false); failure != nil {
+				t.Fatal(failure)
+			}
+		}
+		if count := dialCount.Load(); count != 1 {
+			t.Errorf("the client opened %d connections, expected 1", count)
+		}
+	})
+}
