@@ -119,3 +119,39 @@ func TestStampedeReusesAPooledConnection(t *testing.T) {
 		}
 	})
 }
+
+// droppingConn discards its writes once isDropping is set, as a lost NAT mapping does.
+type droppingConn struct {
+	net.Conn
+	isDropping *atomic.Bool
+}
+
+func (conn droppingConn) Write(data []byte) (int, error) {
+	if conn.isDropping.Load() {
+		return len(data), nil
+	}
+	return conn.Conn.Write(data)
+}
+
+// The session's connection and the prepared one fall silent together, before the Redirect frame.
+func TestSilenceDiscardsThePreparedConnection(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		var hasLostMappings atomic.Bool
+		fleet := newFakeFleetWithOptions(t, 2, Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := dialFake(ctx, network, address)
+			if err != nil || hasLostMappings.Load() {
+				return conn, err
+			}
+			return droppingConn{conn, &hasLostMappings}, nil
+		}})
+		successor, start := fleet.gateways[1], time.Now()
+		fleet.leg.sendMessage(frame.TypePrepare, successor.describe(2))
+		fleet.leg.waitForFrame(frame.TypeReady)
+		hasLostMappings.Store(true)
+		successor.trace.Store(frame.TraceHeld)
+		fleet.gateways[0].issueVerdict(true)
+		if successor.adoptSession(); time.Since(start) > preparationLifetime {
+			t.Errorf("the session continued after %s, expected at most %s", time.Since(start), preparationLifetime)
+		}
+	})
+}
