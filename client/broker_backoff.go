@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"math/rand/v2"
 	"time"
 )
@@ -11,6 +12,9 @@ const (
 	outageBackoffStep   = 2 * time.Second
 	stampedeBackoffStep = 8 * time.Second
 	maxBrokerBackoff    = 30 * time.Second
+	// probesPerBackoff limits the probes in one wait. They ask about probeIncarnation, since every node answers for an unknown one.
+	probesPerBackoff = 4
+	probeIncarnation = 1
 	// backoffHedgeDelay still lets a second broker answer before the first one's timeout.
 	backoffHedgeDelay = attemptTimeout * 3 / 4
 )
@@ -20,6 +24,8 @@ const (
 type brokerBackoff struct {
 	// limit is that of the last wait, which ends at retryAt.
 	limit, retryAt time.Duration
+	// probeAt is the time of the next probe, if that precedes retryAt.
+	probeAt time.Duration
 	// activeUntil is 0 after a broker's answer.
 	activeUntil     time.Duration
 	expectsStampede bool
@@ -36,6 +42,13 @@ func (pacer *pacer) getBrokerBackoff() (delay time.Duration, isActive bool) {
 		pacer.brokerBackoff = brokerBackoff{}
 	}
 	return max(pacer.brokerBackoff.retryAt-now, 0), pacer.brokerBackoff.activeUntil != 0
+}
+
+// isStampede reports whether a sign of a stampede has raised the limit of the backoff.
+func (pacer *pacer) isStampede() bool {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	return pacer.brokerBackoff.limit > outageBackoffStep
 }
 
 // expectStampede follows the crash of a gateway's process, after which all of its clients dial at the same time.
@@ -70,6 +83,58 @@ func (pacer *pacer) recordBrokerFailure(startedAt time.Duration) {
 	state.limit, state.expectsStampede = min(max(state.limit+step, outageBackoffStep), maxBrokerBackoff), false
 	state.retryAt = now + rand.N(state.limit)
 	state.activeUntil = state.retryAt + maxBrokerBackoff
+	state.probeAt = state.retryAt
+	if state.limit > outageBackoffStep && pacer.passesDatagrams.Load() {
+		state.probeAt = now + rand.N(state.limit/probesPerBackoff)
+	}
+}
+
+// takeProbe reports whether a probe is due, and returns the time until the next probe or the backoff's end.
+func (pacer *pacer) takeProbe() (delay time.Duration, isDue bool) {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	state, now := &pacer.brokerBackoff, readClock()
+	if isDue = now >= state.probeAt && now < state.retryAt; isDue {
+		state.probeAt = now + state.limit/probesPerBackoff
+	}
+	return max(min(state.probeAt, state.retryAt)-now, 0), isDue
+}
+
+// endBackoffWait keeps the limit, since the request may still fail.
+func (pacer *pacer) endBackoffWait() {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	pacer.brokerBackoff.retryAt = min(pacer.brokerBackoff.retryAt, readClock())
+}
+
+// probeBrokers returns the time until its next call, or 0 if a request for tickets may start. A random wait would leave the brokers'
+// links idle at the end of a stampede. So a datagram's prompt answer ends it, and the clients dial as fast as a queue drains.
+func (client *Client) probeBrokers(ctx context.Context) (delay time.Duration) {
+	delay, isDue := client.options.pacer.takeProbe()
+	if !isDue {
+		return delay
+	}
+	broker := client.brokers.listForRequest()[0]
+	if client.monitor.isProxied(broker.address) {
+		return delay
+	}
+	isPrompt := make(chan bool, 1)
+	go client.monitor.runQuery(ctx, query{transportDatagram, broker.address}, probeIncarnation, func(result answer) {
+		select {
+		case isPrompt <- result.VerdictAnswer != nil && !result.isLate:
+		default:
+		}
+	})
+	select {
+	case ok := <-isPrompt:
+		if ok {
+			broker.markPreferred(queryTimeout)
+			client.options.pacer.endBackoffWait()
+			return 0
+		}
+	case <-ctx.Done():
+	}
+	return delay
 }
 
 func (pacer *pacer) clearBrokerBackoff() {

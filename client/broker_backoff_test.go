@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect"
 )
 
 // The brokers complete the TCP handshake after a round trip, and never answer. One of 1.04 s has needed a second SYN.
@@ -109,4 +111,36 @@ func TestDialOutlastsAShortOutage(t *testing.T) {
 			t.Error("the backoff is active after a broker's answer")
 		}
 	})
+}
+
+// The backoff has reached its limit when the broker's link has the given latency.
+func TestOnlyAPromptProbeEndsTheBackoff(t *testing.T) {
+	for latency, expectsRequest := range map[time.Duration]bool{40 * time.Millisecond: true, time.Second: false} {
+		runSubtestInBubble(t, latency.String(), func(t *testing.T) {
+			var datagramCount atomic.Int64
+			cluster, witness := newFakeCluster(t), startWitness(t)
+			broker := cluster.startBroker(newRefusal(connect.CodeNotFound, "no such VM"))
+			witness.delay.Store(int64(latency))
+			client := cluster.newClient(Options{ConnectTimeout: maxBrokerBackoff / 2, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				if network == "udp" {
+					datagramCount.Add(1)
+					address = witness.address
+				}
+				return dialFake(ctx, network, address)
+			}}, broker.address)
+			pacer := client.options.pacer
+			pacer.passesDatagrams.Store(true)
+			time.Sleep(attemptTimeout)
+			pacer.expectStampede()
+			pacer.brokerBackoff.limit = maxBrokerBackoff
+			pacer.recordBrokerFailure(readClock() - attemptTimeout)
+			pacer.brokerBackoff.retryAt = readClock() + maxBrokerBackoff
+			if _, err := client.Dial(t.Context(), testTarget); (GetCode(err) == CodeNotFound) != expectsRequest {
+				t.Errorf("the dial ended with %v, expected the broker's answer: %t", err, expectsRequest)
+			}
+			if count := datagramCount.Load(); count == 0 || count > probesPerBackoff/2 {
+				t.Errorf("the client sent %d probes in half of its backoff, expected 1 to %d", count, probesPerBackoff/2)
+			}
+		})
+	}
 }

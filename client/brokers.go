@@ -46,8 +46,8 @@ type broker struct {
 	// name is set if the client resolves address. isResolved marks an address that came from a name.
 	name       *brokerName
 	isResolved bool
-	// All are values of readClock. Before pooledUntil, a pooled connection is probably open.
-	pooledUntil    atomic.Int64
+	// All are values of readClock. Before preferredUntil, a pooled connection is probably open, or a probe has just found no queue.
+	preferredUntil atomic.Int64
 	penalizedUntil atomic.Int64
 	trustedUntil   atomic.Int64
 }
@@ -55,10 +55,12 @@ type broker struct {
 func (broker *broker) recordFailure() {
 	broker.penalizedUntil.Store(int64(readClock() + failurePenalty))
 	broker.trustedUntil.Store(0)
-	broker.pooledUntil.Store(0)
+	broker.preferredUntil.Store(0)
 }
 
-func (broker *broker) markPooled() { broker.pooledUntil.Store(int64(readClock() + idleBrokerTimeout)) }
+func (broker *broker) markPreferred(duration time.Duration) {
+	broker.preferredUntil.Store(int64(readClock() + duration))
+}
 
 // brokerPool holds the connections to the brokers and what is known of their health.
 type brokerPool struct {
@@ -139,7 +141,7 @@ func (pool *brokerPool) dialBroker(ctx context.Context, _, _ string) (net.Conn, 
 	if err != nil {
 		return nil, err
 	}
-	route.broker.markPooled()
+	route.broker.markPreferred(idleBrokerTimeout)
 	return conn, nil
 }
 
@@ -180,7 +182,7 @@ func (pool *brokerPool) Do(request *http.Request) (*http.Response, error) {
 	}
 	response, err := pool.transport.RoundTrip(request)
 	if err == nil {
-		route.broker.markPooled()
+		route.broker.markPreferred(idleBrokerTimeout)
 	}
 	if err != nil || pool.checkRevocation == nil {
 		return response, err
@@ -213,6 +215,17 @@ func (pool *brokerPool) listByPreference() []*broker {
 	return append(healthy, penalized...)
 }
 
+// listForRequest is listByPreference, but during a backoff starts with a preferred broker. In a stampede, a handshake
+// costs more than a request, and one that has ended after its request's timeout serves the next.
+func (pool *brokerPool) listForRequest() []*broker {
+	brokers, now := pool.listByPreference(), int64(readClock())
+	if _, isBackingOff := pool.options.pacer.getBrokerBackoff(); isBackingOff {
+		index := max(slices.IndexFunc(brokers, func(broker *broker) bool { return broker.preferredUntil.Load() > now }), 0)
+		brokers[0], brokers[index] = brokers[index], brokers[0]
+	}
+	return brokers
+}
+
 // callBrokers sends an idempotent request to the brokers until one answers with anything but
 // ingress_unavailable, and returns that broker. A refusal with a retry delay is final too,
 // because trying the others at once would multiply the load of a stampede.
@@ -223,7 +236,8 @@ func callBrokers[Response any](ctx context.Context, pool *brokerPool, credential
 		watchedCtx, cancel := pool.transport.watchStaleness(ctx, pool.latency.getHedgeDelay()*3/2)
 		defer cancel()
 		response, broker, failure := hedgeBrokers(watchedCtx, pool, credential, call)
-		if failure == nil || !errors.Is(context.Cause(watchedCtx), errStaleConnections) {
+		// During congestion, the silence is more likely a queue, and the next request waits for its backoff.
+		if failure == nil || !errors.Is(context.Cause(watchedCtx), errStaleConnections) || pool.options.pacer.isStampede() {
 			return response, broker, failure
 		}
 	}
@@ -232,14 +246,9 @@ func callBrokers[Response any](ctx context.Context, pool *brokerPool, credential
 
 // hedgeBrokers tries each broker at most once.
 func hedgeBrokers[Response any](ctx context.Context, pool *brokerPool, credential credential, call func(context.Context) (Response, error)) (Response, *broker, *Error) {
-	brokers := pool.listByPreference()
+	brokers := pool.listForRequest()
 	refusals, startedAt := make([]*Error, len(brokers)), readClock()
 	_, isBackingOff := pool.options.pacer.getBrokerBackoff()
-	// In a stampede, a handshake costs more than a request. One that has ended after its request's timeout serves the next.
-	isPooled := func(broker *broker) bool { return broker.pooledUntil.Load() > int64(startedAt) }
-	if index := slices.IndexFunc(brokers, isPooled); isBackingOff && index > 0 {
-		brokers[0], brokers[index] = brokers[index], brokers[0]
-	}
 	response, index, err := (&hedge[Response]{
 		latency: &pool.latency,
 		count:   len(brokers),
