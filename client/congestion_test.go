@@ -8,6 +8,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/net/admission"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
@@ -153,5 +154,24 @@ func TestSilenceDiscardsThePreparedConnection(t *testing.T) {
 		if successor.adoptSession(); time.Since(start) > preparationLifetime {
 			t.Errorf("the session continued after %s, expected at most %s", time.Since(start), preparationLifetime)
 		}
+	})
+}
+
+// The gateway answers no poll, so only its retry delay can start the second attempt.
+func TestRefusedReattachmentIsRepeatedAfterItsRetryDelay(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		var fullEndpoint atomic.Pointer[string]
+		fleet := newFakeFleetWithOptions(t, 1, Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if endpoint := fullEndpoint.Swap(nil); endpoint != nil {
+				address = *endpoint
+			}
+			return dialFake(ctx, network, address)
+		}})
+		fleet.gateways[0].isDown.Store(true)
+		fullEndpoint.Store(&fleet.startGateway(admission.Config{IsFull: func() bool { return true }}).Endpoint)
+		c := fleet.conn.getConnection()
+		c.startWatch(causeRedirect)
+		c.startReattachment(fleet.conn.holder.Load())
+		fleet.gateways[0].adoptSession()
 	})
 }

@@ -97,7 +97,14 @@ func (c *connection) startReattachment(gateway *holder) {
 	origin := conn.holder.Load()
 	go func() {
 		defer cancel()
-		conn.finishAttempt(c.replaceConnection(ctx, gateway))
+		if delay, isOverloaded := conn.finishAttempt(c.replaceConnection(ctx, gateway)); isOverloaded && !gateway.isFailover {
+			// The gateway spaces its delays by the time of a handshake. A wait for the next poll would gather the retries again.
+			time.AfterFunc(delay, func() {
+				if conn.holder.Load() == origin {
+					c.startReattachment(gateway)
+				}
+			})
+		}
 		// A Redirect frame cannot start an attempt while this one runs.
 		if successor := conn.holder.Load(); successor != origin && successor.isUnconfirmed {
 			conn.getConnection().startReattachment(successor)
@@ -105,18 +112,21 @@ func (c *connection) startReattachment(gateway *holder) {
 	}()
 }
 
-func (conn *Conn) finishAttempt(err error) {
+// finishAttempt returns the time until the next attempt, and whether the gateway has refused this one with a retry delay.
+func (conn *Conn) finishAttempt(err error) (delay time.Duration, isOverloaded bool) {
 	conn.mutex.Lock()
 	state, now := &conn.reattachment, readClock()
 	state.cancel = nil
 	if err == nil || errors.Is(err, errRecovered) || errors.Is(err, context.Canceled) {
 		conn.mutex.Unlock()
-		return
+		return 0, false
 	}
-	retryAfter, _ := admission.ParseRefusal(err)
-	state.retryAt = now + max(retryAfter, conn.increaseBackoff())
+	retryAfter, isOverloaded := admission.ParseRefusal(err)
+	delay = max(retryAfter, conn.increaseBackoff())
+	state.retryAt = now + delay
 	conn.mutex.Unlock()
 	conn.warnIfOverdue(err)
+	return delay, isOverloaded
 }
 
 // warnIfOverdue logs why the session has no connection, as a warning after warningDelay.
