@@ -44,6 +44,8 @@ type memberStatus struct {
 	// Objection is the result of Config.CheckCreation on a member without a replica. Its State is
 	// then stateDamaged, which also stops the members that do not know this field.
 	Objection string `json:"objection,omitempty"`
+	// IsUnreadable is set in stateDamaged if a system call has failed, so that the files may be intact.
+	IsUnreadable bool `json:"is_unreadable,omitempty"`
 }
 
 type startAction int
@@ -82,7 +84,7 @@ func planWait(reason string) startPlan { return startPlan{action: actionWait, wa
 // journal/store-restart.md has the argument.
 func planStart(config Config, statuses map[string]memberStatus) startPlan {
 	var withData []memberStatus
-	var damagedNames []string
+	var damagedNames, unreadableNames []string
 	var objection string
 	isComplete := !slices.ContainsFunc(config.memberNames(), func(name string) bool {
 		return statuses[name].State == "" && !slices.Contains(config.AssumeLost, name)
@@ -107,6 +109,9 @@ func planStart(config Config, statuses map[string]memberStatus) startPlan {
 				withData = append(withData, status)
 			}
 		case stateDamaged:
+			if status.IsUnreadable {
+				unreadableNames = append(unreadableNames, name)
+			}
 			if status.Objection == "" {
 				damagedNames = append(damagedNames, name)
 			} else if objection == "" || name == config.Name {
@@ -134,6 +139,10 @@ func planStart(config Config, statuses map[string]memberStatus) startPlan {
 	case len(missingNames) > 0:
 		return planWait(fmt.Sprintf("waiting for %s: there is no leader, and a member that does not answer may hold the newest writes; start it, or use --assume-lost if it is permanently lost",
 			strings.Join(missingNames, ", ")))
+	case len(unreadableNames) > 0 && len(config.Members)-len(withData) > len(config.Members)/2:
+		// The members without readable data are a quorum, so they alone may have confirmed a write.
+		return planWait(fmt.Sprintf("the data directory of %s could not be read, and may hold the newest writes; repair the disk and restart that node, or move the directory away if it is lost",
+			strings.Join(unreadableNames, ", ")))
 	case len(withData) > 0:
 		return planCopyNewest(config, withData, omittedNames)
 	case len(damagedNames) > 0:

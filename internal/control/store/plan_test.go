@@ -10,6 +10,7 @@ func TestPlanStart(t *testing.T) {
 		return memberStatus{State: stateHasLog, ClusterID: 7, CurrentTerm: currentTerm, LastEntry: logPosition{Term: lastTerm, Index: lastIndex}}
 	}
 	empty, damaged := memberStatus{State: stateEmpty}, memberStatus{State: stateDamaged}
+	unreadable := memberStatus{State: stateDamaged, IsUnreadable: true}
 	leading := memberStatus{State: stateLeading, ClusterID: 7}
 	otherCluster := memberStatus{State: stateHasLog, ClusterID: 8}
 	type statuses = map[string]memberStatus
@@ -38,6 +39,12 @@ func TestPlanStart(t *testing.T) {
 			expectedAction: actionCopyNewest, expectedSource: "b", expectedTerm: 2},
 		{name: "one surviving disk", localName: "a", statuses: statuses{"a": empty, "b": damaged, "c": hasLog(2, 2, 9)},
 			expectedAction: actionCopyNewest, expectedSource: "c", expectedTerm: 2},
+		{name: "one unreadable disk", localName: "a", statuses: statuses{"a": unreadable, "b": hasLog(2, 2, 8), "c": hasLog(2, 2, 9)},
+			expectedAction: actionCopyNewest, expectedSource: "c", expectedTerm: 2},
+		{name: "two unreadable disks", localName: "c", statuses: statuses{"a": unreadable, "b": unreadable, "c": hasLog(2, 2, 9)},
+			expectedReason: "data directory of a, b could not be read"},
+		{name: "an unreadable and a lost disk", localName: "a", statuses: statuses{"a": empty, "b": unreadable, "c": hasLog(2, 2, 9)},
+			expectedReason: "data directory of b could not be read"},
 		{name: "logs of two clusters", localName: "a", statuses: statuses{"a": empty, "b": otherCluster, "c": hasLog(2, 2, 9)},
 			expectedReason: "b holds data of cluster 8 but c holds data of cluster 7"},
 		{name: "first member creates", localName: "a", statuses: statuses{"a": empty, "b": empty, "c": empty},

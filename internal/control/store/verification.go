@@ -26,11 +26,16 @@ const (
 // errDamaged ends a Store. The next Open replaces the replica from another member.
 var errDamaged = errors.New("store replica is damaged")
 
+// isResourceShortage reports whether err comes from a lack of descriptors or memory, and so says nothing about a file.
+func isResourceShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
 // checkFiles ends the Store if check fails attemptCount times.
 func (n *node) checkFiles(etcd *etcdMember, attemptCount int, check func() error) error {
 	for attempt := 1; ; attempt++ {
 		err := check()
-		if err == nil || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		if err == nil || isResourceShortage(err) {
 			return err
 		}
 		if attempt == attemptCount {
