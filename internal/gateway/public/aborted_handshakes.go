@@ -2,6 +2,7 @@ package public
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 
 	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
+
+// overdueHandshakeInterval is the unit of a pending handshake's age. It gets a tickle at each power of two.
+const overdueHandshakeInterval = time.Second
 
 // resetAbortedHandshakes resets the clients whose handshakes ended with the listeners of closedPorts.
 // The kernel discards those without a RST, although the client may have its SYN-ACK and wait for a
@@ -33,8 +37,22 @@ func (server *Server) resetAbortedHandshakes(ctx context.Context) {
 	})
 }
 
+// tickleOverdueHandshakes stands in for the repeated SYN-ACKs that a handshake with a SYN cookie lacks. If its ACK was
+// lost, or dropped at a full accept queue, a client that waits for a greeting would send no other.
+func (server *Server) tickleOverdueHandshakes() {
+	ages, overdue := map[tuple]int{}, []tuple(nil)
+	for _, t := range server.replicator.listHandshakes(nil) {
+		age, isNew := server.handshakeAges[t], ages[t] == 0
+		if ages[t] = age + 1; isNew && bits.OnesCount(uint(age)) == 1 {
+			overdue = append(overdue, t)
+		}
+	}
+	server.handshakeAges = ages
+	server.tickleHandshakes(overdue)
+}
+
 // tickleHandshakes sends a SYN-ACK for each of tuples whose handshake is pending, and returns those.
-// A connected client answers with an ACK, to which the kernel replies with a RST.
+// A connected client answers with an ACK, which completes the handshake or draws a RST.
 func (server *Server) tickleHandshakes(tuples []tuple) []tuple {
 	tuples = slices.DeleteFunc(tuples, func(t tuple) bool { return !server.replicator.isHandshakePending(t) })
 	for _, t := range tuples {

@@ -45,11 +45,11 @@ func (table *handshakeTable) countReferences(t tuple) int {
 	return table.generations[0][t] + table.generations[1][t]
 }
 
-// listTuples returns the tuples whose public port is in ports.
+// listTuples returns the tuples whose public port is in ports, or all if that is nil.
 func (table *handshakeTable) listTuples(ports map[uint16]bool) (tuples []tuple) {
 	for _, generation := range table.generations {
 		for t := range generation {
-			if _, _, port := t.getParts(); ports[port] {
+			if _, _, port := t.getParts(); ports == nil || ports[port] {
 				tuples = append(tuples, t)
 			}
 		}

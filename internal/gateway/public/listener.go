@@ -28,6 +28,7 @@ func configureListener(descriptor int, clientTimeout time.Duration, filter []uni
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_FREEBIND, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_NODELAY, 1),
+		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_SAVE_SYN, 1),
 		clientleg.ConfigurePlainListener(descriptor),
 		// Keepalives take the place of heartbeats. The session decides when the client is lost.
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1),
@@ -76,6 +77,11 @@ func (server *Server) serveBatch(port uint16, admissions *sync.WaitGroup) {
 	service := server.findService(port)
 	mayWait := service != nil && server.config.Gateway.HasSessionLimit(service.pool.Load().record.Tenant)
 	for _, accepted := range batch {
+		if !server.verifyCookie(accepted) {
+			server.config.Gateway.CountRefusal("invalid_cookie")
+			unix.Close(accepted.descriptor)
+			continue
+		}
 		accepted.isListed = server.replicator.takeHandshake(accepted.getTuple())
 		if server.isRoutedByName(port) {
 			server.startHandshake(accepted)

@@ -80,6 +80,7 @@ type Server struct {
 	config      Config
 	address     netip.Addr
 	replicator  replicator
+	cookies     cookieGuard
 	keeper      addressKeeper
 	claim       addressClaim
 	health      *healthMonitor
@@ -106,6 +107,8 @@ type Server struct {
 	// isBypassed is set while the listener accepts every SYN, which lasts until bypassEnd.
 	isBypassed bool
 	bypassEnd  time.Duration
+	// handshakeAges has the number of calls of tickleOverdueHandshakes that have found each handshake pending.
+	handshakeAges map[tuple]int
 
 	servicesMutex sync.Mutex
 	services      map[uint16]*publishedService
@@ -236,12 +239,15 @@ func (server *Server) Run(ctx context.Context, waitForSessions func()) {
 	server.workers.Go(func() { server.certificate.runReloads(ctx) })
 	server.workers.Go(server.acceptClients)
 	server.workers.Go(func() { server.runHealthChecks(ctx) })
-	for ticks, reviews := time.Tick(tickInterval), time.Tick(reviewInterval); ; {
+	for ticks, reviews, tickles := time.Tick(tickInterval), time.Tick(reviewInterval), time.Tick(overdueHandshakeInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 			server.replicator.selectBackups(server.listBackupCandidates())
+			continue
+		case <-tickles:
+			server.tickleOverdueHandshakes()
 			continue
 		case <-reviews:
 		case <-server.reviewRequests:

@@ -87,8 +87,9 @@ func replaceFilter(socket *os.File, filter []unix.SockFilter) error {
 
 // heldSYN is a SYN that waits for a backup. data is the packet to release.
 type heldSYN struct {
-	tuple tuple
-	data  []byte
+	tuple    tuple
+	sequence uint32
+	data     []byte
 }
 
 // parseSYN returns a copy of a SYN with releaseMarker and without a payload, which a listener ignores.
@@ -98,7 +99,7 @@ func parseSYN(data []byte) (syn heldSYN, ok bool) {
 		return syn, false
 	}
 	received.TCP.SetUrgentPointer(releaseMarker)
-	syn = heldSYN{newTuple(received.Source, received.TCP.SourcePort(), received.TCP.DestinationPort()), make([]byte, received.GetHeaderSize())}
+	syn = heldSYN{newTuple(received.Source, received.TCP.SourcePort(), received.TCP.DestinationPort()), received.TCP.SequenceNumber(), make([]byte, received.GetHeaderSize())}
 	received.WriteSegment(syn.data, 0)
 	return syn, true
 }
@@ -151,7 +152,7 @@ func (server *Server) refuseExcessSYNs(syns []heldSYN, limiter *rate.Limiter) []
 		}
 		sendSegment(server.synSocket, packet.EmptySegment{
 			Source: server.address.As4(), Destination: clientAddress, SourcePort: publicPort, DestinationPort: clientPort,
-			Acknowledgment: header.TCP(header.IPv4(syn.data).Payload()).SequenceNumber() + 1, Flags: header.TCPFlagRst | header.TCPFlagAck,
+			Acknowledgment: syn.sequence + 1, Flags: header.TCPFlagRst | header.TCPFlagAck,
 		})
 		server.config.Gateway.CountRefusal(string(admission.ReasonOverloaded))
 		return true
@@ -167,6 +168,7 @@ func (server *Server) getPortTenant(port uint16) string {
 }
 
 func (server *Server) releaseSYN(syn heldSYN) {
+	server.cookies.recordSYN(syn.tuple, syn.sequence, server.config.GetTime())
 	sendPacket(server.synSocket, syn.data, server.address.As4())
 }
 

@@ -1,0 +1,25 @@
+# A full SYN queue on a published port repeats, shortens or hangs streams
+
+**Found by** the independent test of the clients, with 5,000 half-open connections on one port, and with a burst of 12,000 at a round trip of 100 ms. 0.2.0 has the same code.
+
+| Symptom | Cause |
+| --- | --- |
+| The guest read 100 requests 500 times. | The gateway's RST was lost, and each retransmission matched the cookie again. |
+| On Linux 6.1, the guest read `00 units` for `100 units`, and both ends got EOF. | The first segment, of one byte, was lost. The next one matched the cookie with another MSS ([the same on the guest's side](probe-shifts-cookie-stream.md)). |
+| Thousands of clients were connected, and got neither a greeting nor a reset. | Their ACK was dropped at the full accept queue, and a cookie has no state that repeats the SYN-ACK. |
+
+The backlog is 4,096, so the kernel uses cookies long before the gate counts a flood.
+
+**Fix.** `TCP_SAVE_SYN` tells the two kinds of socket apart, since one from a cookie has no SYN. For such a socket the gateway reads the initial sequence number in repair mode. It resets the connection if that is one to three above the released SYN's, or if it has seen the same connection before. A handshake that stays pending gets a tickle after 1, 2, 4 and 8 s, and the client's answer completes it.
+
+| Rejected | Why |
+| --- | --- |
+| Release no more SYNs than the backlog holds | 4,096 forged SYNs in 10 s would close a port, or start the bypass and its cookies. |
+| A larger backlog | `net.core.somaxconn` caps it. |
+| Refuse each connection without a pending handshake | A repeated SYN leaves a second one. Upgrades, floods and slow clients give connections without any. |
+
+**Cost.** One system call for each connection, about 3 MB, and up to five more packets for a forged SYN. The time was not measured.
+
+**What remains.** During the bypass of a flood the gateway sees no SYN, so Linux 6.1 can still drop first bytes, as on any server. The tables keep 65,536 to 131,072 connections each, and do not pass an upgrade in place.
+
+**Tests.** `published.TestConnectionsFromSYNCookies` and `public.TestCookieMustBeginAtItsSYNAndComeOnce`. The lost first byte needs Linux 6.1. There the tester's script found no wrong stream among 600 after the fix, in one run.
