@@ -312,14 +312,27 @@ func (r *guestTimerRepair) handleResume(conn repairConn, now time.Duration) {
 	}
 	// The result outlasts a second move that precedes the answer.
 	r.wasReachable = r.wasReachable && now-view.pausedAt <= maxUnprobedPause
+	mayBeSampled := mayBeUnacknowledged && (r.isRateSampled(&view) || r.followsLoss) && !isShortPause
+	needsRepair := r.hasRetransmission || r.window != 0 || r.hasLostGuestData(&view) || mayBeSampled
 	switch {
-	case r.hasRetransmission || r.window != 0 || r.hasLostGuestData(&view) || (mayBeUnacknowledged && (r.isRateSampled(&view) || r.followsLoss) && !isShortPause):
+	case needsRepair && r.isOutageShorterThanRepair(&view, now):
+		// In a series of pauses, a held ACK would join them into one long outage.
+		r.releaseAck(conn, &view, view.write.mss, now)
+	case needsRepair:
 		conn.requestAck(0)
 	case r.wasReachable:
 		r.phase = repairFinished
 	default:
 		r.maySkipProbe, r.isHeldAckUnsafe = true, r.isHeldAckUnsafe && r.isRateSampled(&view)
 	}
+}
+
+// isOutageShorterThanRepair reports whether the round trips of a repair would take longer than any delay that the outage can cause.
+func (r *guestTimerRepair) isOutageShorterThanRepair(view *repairView, now time.Duration) bool {
+	// The guest has sent its last data, and gets the ACK, up to a round trip from the gateway's times.
+	outage := now - r.lastData + 2*view.minRoundTrip
+	repairTime := min((requestRoundTripCount+2)*view.minRoundTrip, maxSegmentInterval)
+	return outage < repairTime && r.window != smallRepairWindow && !r.hasLostGuestData(view)
 }
 
 // getHeldAck returns the acknowledgment number of a packet while isHoldingAck.

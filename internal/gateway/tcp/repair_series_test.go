@@ -97,3 +97,14 @@ func TestUnansweredRequestEndsAfterASecond(t *testing.T) {
 		s.RunTimers(s.now)
 	}
 }
+
+func TestShortPauseOnALongRouteHoldsNoAck(t *testing.T) {
+	for pause, expected := range map[time.Duration]string{500 * time.Millisecond: "A 0+0 ack 1976", time.Second: "A -2+1 ack 1976"} {
+		s := startRestartScript(t, true, fullSize)
+		s.send.roundTrip.minimum = 100 * time.Millisecond
+		s.pauseFor(pause, fullSize, fullSize, 0, 300)
+		if s.expect(expected); pause < time.Second && s.repair.window != fullSize {
+			t.Errorf("the window is %d, expected %d", s.repair.window, fullSize)
+		}
+	}
+}
