@@ -108,3 +108,22 @@ func TestShortPauseOnALongRouteHoldsNoAck(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallWindowIsOmittedIfItWouldEndTooLate(t *testing.T) {
+	for roundTrip, expectedWindow := range map[time.Duration]int{time.Millisecond: smallRepairWindow, 150 * time.Millisecond: fullSize} {
+		s := startRestartScript(t, true, fullSize)
+		s.pauseFor(4*time.Second, fullSize, 12, 0, 800, 2400)
+		s.expect("A -2+1 ack 1000")
+		s.now += roundTrip
+		s.sendSegment(1000, 0)
+		s.expectWindow("A 0+0 ack 1000", expectedWindow)
+	}
+}
+
+func TestLostSmallWindowIsRepeatedWithoutAMeasurement(t *testing.T) {
+	s := startSmallWindowScript(t)
+	s.pauseFor(3*time.Second, 64000, fullSize, 1000)
+	s.expect("A -2+1 ack 64988")
+	s.sendSegment(64988, 0)
+	s.expectWindow("A 0+0 ack 64988", smallRepairWindow)
+}

@@ -13,6 +13,8 @@ const (
 	maxSegmentInterval = 1200 * time.Millisecond
 	// smallWindowTimeout ends smallRepairWindow for a guest that only resembles Linux, and never fills it.
 	smallWindowTimeout = time.Minute
+	// maxStall is the promised time from a resume to the guest's next data.
+	maxStall = 2 * time.Second
 	// maxHoldTime bounds the repeats of a request, and the wait for a guest that is overdue to fill smallRepairWindow.
 	maxHoldTime = time.Second
 	// requestRoundTripCount is the time from a request to the guest's next full flight, in round trips.
@@ -166,7 +168,8 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 		return mss, true
 	}
 	r.deadline = r.answeredAt + maxTimeoutMeasurement
-	isMeasured := r.timeoutBound != 0 || now >= r.deadline
+	// The measurement cannot change a small window that an earlier outage has left.
+	isMeasured := r.timeoutBound != 0 || now >= r.deadline || (r.window == smallRepairWindow && view.hasTimestamps)
 	if mayRequest && (r.hasTimedOut || isMeasured) {
 		r.beginRequest()
 		return 0, false
@@ -178,7 +181,7 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 	if r.isRevertDue {
 		r.revertBackoff(conn, view, r.guestUnacknowledged, now)
 	}
-	if r.timeoutBound != 0 && r.timeoutBound < min(segmentInterval, 2*maxTimeoutMeasurement) {
+	if r.timeoutBound != 0 && r.timeoutBound < min(segmentInterval, r.getMaxPersistTime(now)) {
 		return smallRepairWindow, true
 	}
 	return mss, isMeasured
@@ -196,10 +199,16 @@ func (r *guestTimerRepair) isPacingDelayTolerable(view *repairView, outage time.
 	return outage < segmentCount*requestTime
 }
 
+// getMaxPersistTime returns the longest timeout with which the small window ends within maxStall of the resume.
+// The probe and that window's data take a round trip each, and Linux's timers expire up to an eighth late.
+func (r *guestTimerRepair) getMaxPersistTime(now time.Duration) time.Duration {
+	return (maxStall - (now - r.answeredAt) - 2*r.roundTrip) * 8 / 9
+}
+
 // hasShortTimeout reports whether the small window would cost the guest less than 2 s. With timestamps,
 // the ACK for its retransmission ends its backoff.
 func (r *guestTimerRepair) hasShortTimeout(view *repairView) bool {
-	return view.hasTimestamps && r.hasTimedOut && r.timeoutBound != 0 && r.timeoutBound < 2*maxTimeoutMeasurement
+	return view.hasTimestamps && r.hasTimedOut && r.timeoutBound != 0 && r.timeoutBound < maxStall
 }
 
 // chooseFallbackWindow follows a SACK for which no retransmission has arrived.
