@@ -1,9 +1,13 @@
 package tcp_test
 
 import (
+	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // These are the known faults of docs/guarantees.md, so each case is expected to exceed stallLimit.
@@ -39,4 +43,24 @@ func TestKnownFaultsOfGuestTimersStillShow(t *testing.T) {
 		})
 	}
 	group.Wait()
+}
+
+// The stall depends on BBR's bandwidth samples, which a busy machine changes for some of the guests.
+func TestKnownBugLossBeforeAPausePacesAGuestWithoutSACK(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	c := lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: 5 * time.Second, disabledOptions: []string{"tcp_sack"}}
+	stalls := make([]time.Duration, 8)
+	var group sync.WaitGroup
+	for index := range stalls {
+		group.Go(func() {
+			t.Run(strconv.Itoa(index), func(t *testing.T) { stalls[index] = c.measureStall(c.startGuest(t)) })
+		})
+	}
+	group.Wait()
+	// It is 0 if the kernel lacks BBR.
+	if longest := slices.Max(stalls); longest != 0 && longest <= stallLimit {
+		t.Errorf("the replies ended after %v, expected one over %s; if the bug is fixed, update the known faults", stalls, stallLimit)
+	}
+	t.Log("stalls:", stalls)
 }

@@ -225,27 +225,32 @@ func (c lossCase) measureStall(g *pacedGuest) time.Duration {
 // The guest's clock runs in all these cases. repair_test.go and the QEMU tests have stopped and stepped clocks.
 func TestLostPacketBeforeAPauseDoesNotPaceTheGuest(t *testing.T) {
 	t.Parallel()
-	const pause = 5 * time.Second
+	const pause, longPause = 5 * time.Second, 8 * time.Second
 	noTimestamps := []string{"tcp_timestamps"}
 	var cases []lossCase
 	for _, algorithm := range []string{"bbr", "cubic"} {
 		for _, loss := range []lossKind{lossFirstSegment, lossOnlySegment} {
+			for _, duration := range []time.Duration{time.Second, 3400 * time.Millisecond, longPause, 15 * time.Second} {
+				cases = append(cases,
+					lossCase{algorithm: algorithm, loss: loss, pause: duration},
+					lossCase{algorithm: algorithm, loss: loss, pause: duration, idleTime: time.Second},
+				)
+			}
 			cases = append(cases,
-				lossCase{algorithm: algorithm, loss: loss, pause: time.Second},
-				lossCase{algorithm: algorithm, loss: loss, pause: pause},
-				lossCase{algorithm: algorithm, loss: loss, pause: pause, idleTime: time.Second},
-				lossCase{algorithm: algorithm, loss: loss, pause: pause, dropsICMP: true},
-				lossCase{algorithm: algorithm, loss: loss, pause: pause, disabledOptions: noTimestamps},
-				lossCase{algorithm: algorithm, loss: loss, pause: pause, disabledOptions: noTimestamps, dropsICMP: true},
+				lossCase{algorithm: algorithm, loss: loss, pause: longPause, dropsICMP: true},
+				lossCase{algorithm: algorithm, loss: loss, pause: longPause, disabledOptions: noTimestamps},
+				lossCase{algorithm: algorithm, loss: loss, pause: longPause, disabledOptions: noTimestamps, dropsICMP: true},
+				lossCase{algorithm: algorithm, loss: loss, pause: longPause, disabledOptions: []string{"tcp_dsack"}},
 			)
 		}
 	}
 	cases = append(cases,
-		lossCase{algorithm: "bbr", loss: lossFirstSegment, pause: 15 * time.Second},
+		lossCase{algorithm: "cubic", loss: lossFirstSegment, pause: longPause, disabledOptions: []string{"tcp_sack"}},
+		lossCase{algorithm: "bbr", loss: lossFirstSegment, pause: longPause, disabledOptions: []string{"tcp_sack"}},
 		lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: pause, idleTime: time.Second, crossing: crossingProbe},
 		lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: pause, idleTime: time.Second, crossing: crossingAck},
 		lossCase{algorithm: "cubic", loss: lossOnlySegment, pause: pause, idleTime: time.Second, crossing: crossingAck},
-		lossCase{algorithm: "cubic", loss: lossOnlySegment, pause: pause, disabledOptions: []string{"tcp_sack"}},
+		lossCase{algorithm: "cubic", loss: lossOnlySegment, pause: longPause, disabledOptions: []string{"tcp_sack"}},
 	)
 	var group sync.WaitGroup
 	for _, c := range cases {

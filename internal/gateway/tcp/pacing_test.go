@@ -3,6 +3,7 @@ package tcp_test
 import (
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -123,7 +124,7 @@ func startPacedGuest(t *testing.T, algorithm string, disabledOptions []string, p
 	const startupSize, exchangeCount = 2 << 20, 30
 	d := startDriver(t, newLinuxPeerFactory(disabledOptions...), guestEndpoint.Port())
 	g := &pacedGuest{driver: d, path: path, mss: testMTU - 52, grantedSize: tcp.InitialWindow}
-	if len(disabledOptions) > 0 {
+	if slices.Contains(disabledOptions, "tcp_timestamps") || slices.Contains(disabledOptions, "tcp_sack") {
 		g.mss = testMTU - 40
 	}
 	d.filter = path.filterPacket
