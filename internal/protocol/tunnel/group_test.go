@@ -54,3 +54,19 @@ func TestSmallDatagramsAreGroupedInOrder(t *testing.T) {
 		t.Errorf("%d datagrams took %d messages, the largest with %d", datagramCount, recorder.messageCount, recorder.maxCount)
 	}
 }
+
+func TestLargestClientReadLeavesInOneFlush(t *testing.T) {
+	recorder := &recordingInterceptor{datagrams: map[netip.AddrPort][][]byte{}}
+	socket := listenAt(t, "127.0.0.1:0", SocketOptions{Interceptor: recorder})
+	const readSize, mtu, tcpHeadersSize = 256 << 10, 1500, 52
+	sender := socket.NewSender()
+	for size := 0; size < readSize; size += mtu - Overhead - tcpHeadersSize {
+		sender.Reserve(socket.Endpoint(), mtu-OuterHeaderSize)
+	}
+	if recorder.messageCount != 0 {
+		t.Errorf("%d messages left before Flush, expected 0", recorder.messageCount)
+	}
+	if sender.Flush(); recorder.messageCount != 5 {
+		t.Errorf("the read took %d messages, expected 5", recorder.messageCount)
+	}
+}

@@ -19,7 +19,8 @@ const (
 	// sendBatchSize is the number of messages in one system call, and maxPendingCount in one Flush.
 	sendBatchSize   = 64
 	maxPendingCount = 512
-	sendArenaSize   = 256 << 10
+	// sendArenaSize holds 256 KiB of payload with its headers, which is a gateway's largest read from a client.
+	sendArenaSize = 5 * maxMessageSize
 )
 
 var sendErrorCount atomic.Uint64
