@@ -117,3 +117,28 @@ func TestIdleWindowIsReservedUntilItIsUsed(t *testing.T) {
 		t.Errorf("%d bytes are reserved after the client has used its window, expected 0", memory.windowSize)
 	}
 }
+
+func TestWindowCoversTheBacklogOfANearClient(t *testing.T) {
+	for _, readSize := range []int{100 << 10, MaxReadSize} {
+		memory := &countedMemory{}
+		leg, _, _ := connectPlainLeg(t, &Group{getTime: func() time.Duration { return 0 }}, memory)
+		if getListenerClamp(leg.Descriptor()) < initialReceiveWindow {
+			t.Skip("a large window needs Linux 6.2")
+		}
+		// A short round trip causes this, but that of loopback depends on the machine's load.
+		leg.window.isFinal = true
+		if leg.growWindow(initialReceiveWindow); memory.windowSize != 0 {
+			t.Errorf("a read of the initial window reserved %d bytes, expected 0", memory.windowSize)
+		}
+		for range 3 {
+			leg.growWindow(readSize)
+		}
+		limit := leg.window.getLimit()
+		if limit < 2*readSize {
+			t.Errorf("the window is %d bytes after reads of %d, expected at least twice that", limit, readSize)
+		}
+		if expected := (limit - initialReceiveWindow) * reservationPerWindowByte; memory.windowSize != expected {
+			t.Errorf("%d bytes are reserved for a window of %d, expected %d", memory.windowSize, limit, expected)
+		}
+	}
+}

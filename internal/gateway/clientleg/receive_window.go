@@ -18,7 +18,7 @@ const (
 	initialReceiveWindow = 1 << 16
 	// receiveWindowScale permits a window of 4 MiB. A larger one would need more of reserveRounding.
 	receiveWindowScale = 6
-	// maxUploadRate, in bytes a second, limits the window of a client with a short round trip.
+	// maxUploadRate, in bytes a second, limits the window of a client with a short round trip and no backlog.
 	maxUploadRate = 250_000_000
 	// windowIdleTimeout is the time in which a client must send half of its window to keep it.
 	windowIdleTimeout = 2 * time.Second
@@ -55,13 +55,22 @@ type receiveWindow struct {
 	periodSize  int32
 	// extension is what the kernel may advertise. reservedExtension also covers a larger window that is still open.
 	extension, reservedExtension int32
-	// isFinal is set once the window has the largest size for the client's scale and round trip.
+	// isFinal is set once the window has the largest size for the client's scale, round trip and backlog.
 	isFinal bool
 }
 
 func (window *receiveWindow) getLimit() int { return initialReceiveWindow + int(window.extension) }
 
 func (window *receiveWindow) getBufferSize() int { return int(window.reservedExtension) / 2 * 3 }
+
+// getBacklogLimit returns the window for a client whose socket has held readSize bytes, or 0 if that is no backlog.
+// With a smaller one, the client refills the socket in several bursts, each of which costs an ACK and an interrupt.
+func getBacklogLimit(readSize int) int {
+	if readSize <= initialReceiveWindow {
+		return 0
+	}
+	return 2 * readSize
+}
 
 // growWindow counts size bytes of input, and doubles a window of which half has passed within one round trip.
 // The caller then reviews the buffer.
@@ -73,7 +82,8 @@ func (leg *plainLeg) growWindow(size int) {
 	if window.periodSize += int32(size); int(window.periodSize) < window.getLimit()/2 {
 		return
 	}
-	if window.periodSize = 0; window.isFinal || leg.buffer.isCompacting {
+	backlogLimit := getBacklogLimit(size)
+	if window.periodSize = 0; (window.isFinal && backlogLimit <= window.getLimit()) || leg.buffer.isCompacting {
 		return
 	}
 	info, err := unix.GetsockoptTCPInfo(leg.Descriptor(), unix.SOL_TCP, unix.TCP_INFO)
@@ -87,7 +97,7 @@ func (leg *plainLeg) growWindow(size int) {
 	if roundTrip == 0 {
 		return
 	}
-	maxLimit := min(math.MaxUint16<<getReceiveScale(info), int(roundTrip.Seconds()*maxUploadRate), getMaxBufferSize()/2)
+	maxLimit := min(math.MaxUint16<<getReceiveScale(info), max(int(roundTrip.Seconds()*maxUploadRate), backlogLimit), getMaxBufferSize()/2)
 	if window.isFinal = window.getLimit() >= maxLimit; window.isFinal || leg.group.getTime()-window.periodStart > roundTrip {
 		return
 	}
