@@ -57,7 +57,7 @@ func TestSmallDatagramsAreGroupedInOrder(t *testing.T) {
 
 func TestLargestClientReadLeavesInOneFlush(t *testing.T) {
 	recorder := &recordingInterceptor{datagrams: map[netip.AddrPort][][]byte{}}
-	socket := listenAt(t, "127.0.0.1:0", SocketOptions{Interceptor: recorder})
+	socket := listenAt(t, "127.0.0.1", SocketOptions{Interceptor: recorder})
 	const readSize, mtu, tcpHeadersSize = 256 << 10, 1500, 52
 	sender := socket.NewSender()
 	for size := 0; size < readSize; size += mtu - Overhead - tcpHeadersSize {
