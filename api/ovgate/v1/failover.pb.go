@@ -475,7 +475,7 @@ func (x *FailoverAnswer) GetIsLast() bool {
 	return false
 }
 
-// ReplayRecord is a replay.Record in a handoff.
+// ReplayRecord is a replay.Record in a handoff or in FinalReplays.
 type ReplayRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in SessionClaim.
@@ -485,9 +485,13 @@ type ReplayRecord struct {
 	Ranges      []*ReplayRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	FinSequence *uint32        `protobuf:"fixed32,5,opt,name=fin_sequence,json=finSequence,proto3,oneof" json:"fin_sequence,omitempty"`
 	// The time for which the connection's reset has been postponed.
-	WaitedNs      int64 `protobuf:"varint,6,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitedNs int64 `protobuf:"varint,6,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
+	// If set, the record serves no client that has bytes from this sequence number on, until a holder's claim.
+	PositionLimit *uint32 `protobuf:"fixed32,7,opt,name=position_limit,json=positionLimit,proto3,oneof" json:"position_limit,omitempty"`
+	// Only in FinalReplays: the connection and its fence. Package conntrack defines the encoding.
+	FencedConnection []byte `protobuf:"bytes,8,opt,name=fenced_connection,json=fencedConnection,proto3" json:"fenced_connection,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplayRecord) Reset() {
@@ -555,6 +559,20 @@ func (x *ReplayRecord) GetWaitedNs() int64 {
 	return 0
 }
 
+func (x *ReplayRecord) GetPositionLimit() uint32 {
+	if x != nil && x.PositionLimit != nil {
+		return *x.PositionLimit
+	}
+	return 0
+}
+
+func (x *ReplayRecord) GetFencedConnection() []byte {
+	if x != nil {
+		return x.FencedConnection
+	}
+	return nil
+}
+
 // ReplayRange is contiguous bytes of a guest.
 type ReplayRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -608,6 +626,300 @@ func (x *ReplayRange) GetData() []byte {
 	return nil
 }
 
+// FinalReplays holds the records with which an agent has disconnected a guest.
+type FinalReplays struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	VmId  []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// The last epoch at which the guest has run with these records.
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Identifies the guest's QEMU process. Empty for a VM of the hypervisor's API.
+	Process string `protobuf:"bytes,3,opt,name=process,proto3" json:"process,omitempty"`
+	// The name of the host to which the guest may have migrated, or empty.
+	Destination string `protobuf:"bytes,4,opt,name=destination,proto3" json:"destination,omitempty"`
+	// Length-prefixed ReplayRecords, the smallest first.
+	Records       []byte `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalReplays) Reset() {
+	*x = FinalReplays{}
+	mi := &file_ovgate_v1_failover_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalReplays) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalReplays) ProtoMessage() {}
+
+func (x *FinalReplays) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_failover_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalReplays.ProtoReflect.Descriptor instead.
+func (*FinalReplays) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_failover_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FinalReplays) GetVmId() []byte {
+	if x != nil {
+		return x.VmId
+	}
+	return nil
+}
+
+func (x *FinalReplays) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *FinalReplays) GetProcess() string {
+	if x != nil {
+		return x.Process
+	}
+	return ""
+}
+
+func (x *FinalReplays) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *FinalReplays) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+// SavedReplays is the file that an agent writes at an orderly exit.
+type SavedReplays struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The inode number and the ctime of that agent's state file.
+	StateInode    uint64          `protobuf:"varint,1,opt,name=state_inode,json=stateInode,proto3" json:"state_inode,omitempty"`
+	StateChangeNs int64           `protobuf:"varint,2,opt,name=state_change_ns,json=stateChangeNs,proto3" json:"state_change_ns,omitempty"`
+	Vms           []*FinalReplays `protobuf:"bytes,3,rep,name=vms,proto3" json:"vms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedReplays) Reset() {
+	*x = SavedReplays{}
+	mi := &file_ovgate_v1_failover_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedReplays) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedReplays) ProtoMessage() {}
+
+func (x *SavedReplays) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_failover_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedReplays.ProtoReflect.Descriptor instead.
+func (*SavedReplays) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_failover_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SavedReplays) GetStateInode() uint64 {
+	if x != nil {
+		return x.StateInode
+	}
+	return 0
+}
+
+func (x *SavedReplays) GetStateChangeNs() int64 {
+	if x != nil {
+		return x.StateChangeNs
+	}
+	return 0
+}
+
+func (x *SavedReplays) GetVms() []*FinalReplays {
+	if x != nil {
+		return x.Vms
+	}
+	return nil
+}
+
+// ReplayRequest goes from a migration's destination, on which the guest has run, to its source. That answers with ReplayParts.
+type ReplayRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The same in all requests of one arrival.
+	Id   uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	VmId []byte `protobuf:"bytes,2,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// The epoch at which the guest has arrived.
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The first byte of FinalReplays.records that the sender lacks. Their size confirms them.
+	Offset        uint32 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayRequest) Reset() {
+	*x = ReplayRequest{}
+	mi := &file_ovgate_v1_failover_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayRequest) ProtoMessage() {}
+
+func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_failover_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
+func (*ReplayRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_failover_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReplayRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ReplayRequest) GetVmId() []byte {
+	if x != nil {
+		return x.VmId
+	}
+	return nil
+}
+
+func (x *ReplayRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ReplayRequest) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+// ReplayPart is a part of FinalReplays.records.
+type ReplayPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// That of all parts. 0 if the source has no records.
+	Size   uint32 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Offset uint32 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data   []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// No further answer to the request follows.
+	IsLast        bool `protobuf:"varint,5,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayPart) Reset() {
+	*x = ReplayPart{}
+	mi := &file_ovgate_v1_failover_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayPart) ProtoMessage() {}
+
+func (x *ReplayPart) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_failover_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayPart.ProtoReflect.Descriptor instead.
+func (*ReplayPart) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_failover_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReplayPart) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ReplayPart) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *ReplayPart) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ReplayPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ReplayPart) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
 var File_ovgate_v1_failover_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_failover_proto_rawDesc = "" +
@@ -652,7 +964,7 @@ const file_ovgate_v1_failover_proto_rawDesc = "" +
 	"\x06offset\x18\b \x01(\rR\x06offset\x12\x12\n" +
 	"\x04data\x18\t \x01(\fR\x04data\x12\x17\n" +
 	"\ais_last\x18\n" +
-	" \x01(\bR\x06isLast\"\xef\x01\n" +
+	" \x01(\bR\x06isLast\"\xdb\x02\n" +
 	"\fReplayRecord\x12\x1e\n" +
 	"\n" +
 	"connection\x18\x01 \x01(\x06R\n" +
@@ -660,11 +972,37 @@ const file_ovgate_v1_failover_proto_rawDesc = "" +
 	"\bprogress\x18\x02 \x01(\v2\x1d.ovgate.v1.ConnectionProgressR\bprogress\x12.\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x16.ovgate.v1.ReplayRangeR\x06ranges\x12&\n" +
 	"\ffin_sequence\x18\x05 \x01(\aH\x00R\vfinSequence\x88\x01\x01\x12\x1b\n" +
-	"\twaited_ns\x18\x06 \x01(\x03R\bwaitedNsB\x0f\n" +
-	"\r_fin_sequence\"=\n" +
+	"\twaited_ns\x18\x06 \x01(\x03R\bwaitedNs\x12*\n" +
+	"\x0eposition_limit\x18\a \x01(\aH\x01R\rpositionLimit\x88\x01\x01\x12+\n" +
+	"\x11fenced_connection\x18\b \x01(\fR\x10fencedConnectionB\x0f\n" +
+	"\r_fin_sequenceB\x11\n" +
+	"\x0f_position_limit\"=\n" +
 	"\vReplayRange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\aR\bsequence\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data*\x8d\x02\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x8f\x01\n" +
+	"\fFinalReplays\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aprocess\x18\x03 \x01(\tR\aprocess\x12 \n" +
+	"\vdestination\x18\x04 \x01(\tR\vdestination\x12\x18\n" +
+	"\arecords\x18\x05 \x01(\fR\arecords\"\x82\x01\n" +
+	"\fSavedReplays\x12\x1f\n" +
+	"\vstate_inode\x18\x01 \x01(\x04R\n" +
+	"stateInode\x12&\n" +
+	"\x0fstate_change_ns\x18\x02 \x01(\x03R\rstateChangeNs\x12)\n" +
+	"\x03vms\x18\x03 \x03(\v2\x17.ovgate.v1.FinalReplaysR\x03vms\"b\n" +
+	"\rReplayRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x13\n" +
+	"\x05vm_id\x18\x02 \x01(\fR\x04vmId\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\rR\x06offset\"u\n" +
+	"\n" +
+	"ReplayPart\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x17\n" +
+	"\ais_last\x18\x05 \x01(\bR\x06isLast*\x8d\x02\n" +
 	"\x0fFailoverOutcome\x12 \n" +
 	"\x1cFAILOVER_OUTCOME_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aFAILOVER_OUTCOME_AVAILABLE\x10\x01\x12\x1c\n" +
@@ -688,7 +1026,7 @@ func file_ovgate_v1_failover_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_failover_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ovgate_v1_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_ovgate_v1_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_ovgate_v1_failover_proto_goTypes = []any{
 	(FailoverOutcome)(0),       // 0: ovgate.v1.FailoverOutcome
 	(*ConnectionProgress)(nil), // 1: ovgate.v1.ConnectionProgress
@@ -697,6 +1035,10 @@ var file_ovgate_v1_failover_proto_goTypes = []any{
 	(*FailoverAnswer)(nil),     // 4: ovgate.v1.FailoverAnswer
 	(*ReplayRecord)(nil),       // 5: ovgate.v1.ReplayRecord
 	(*ReplayRange)(nil),        // 6: ovgate.v1.ReplayRange
+	(*FinalReplays)(nil),       // 7: ovgate.v1.FinalReplays
+	(*SavedReplays)(nil),       // 8: ovgate.v1.SavedReplays
+	(*ReplayRequest)(nil),      // 9: ovgate.v1.ReplayRequest
+	(*ReplayPart)(nil),         // 10: ovgate.v1.ReplayPart
 }
 var file_ovgate_v1_failover_proto_depIdxs = []int32{
 	3, // 0: ovgate.v1.FailoverQuery.commit:type_name -> ovgate.v1.FailoverCommit
@@ -705,11 +1047,12 @@ var file_ovgate_v1_failover_proto_depIdxs = []int32{
 	1, // 3: ovgate.v1.FailoverAnswer.progress:type_name -> ovgate.v1.ConnectionProgress
 	1, // 4: ovgate.v1.ReplayRecord.progress:type_name -> ovgate.v1.ConnectionProgress
 	6, // 5: ovgate.v1.ReplayRecord.ranges:type_name -> ovgate.v1.ReplayRange
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 6: ovgate.v1.SavedReplays.vms:type_name -> ovgate.v1.FinalReplays
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_failover_proto_init() }
@@ -724,7 +1067,7 @@ func file_ovgate_v1_failover_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_failover_proto_rawDesc), len(file_ovgate_v1_failover_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1320,7 +1320,9 @@ type Transfer struct {
 	OverdueSegments [][]byte `protobuf:"bytes,15,rep,name=overdue_segments,json=overdueSegments,proto3" json:"overdue_segments,omitempty"`
 	// Absent in an offer.
 	ReplayRecords []*ReplayRecord `protobuf:"bytes,245,rep,name=replay_records,json=replayRecords,proto3" json:"replay_records,omitempty"`
-	Generation    uint64          `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Set if replay_records lacks bytes, for which the destination sends a ReplayRequest.
+	HasTruncatedReplays bool   `protobuf:"varint,246,opt,name=has_truncated_replays,json=hasTruncatedReplays,proto3" json:"has_truncated_replays,omitempty"`
+	Generation          uint64 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The VM's chain of signed Grants, oldest first. The last one is the destination's. Absent without a destination.
 	Grants []*Signed `protobuf:"bytes,21,rep,name=grants,proto3" json:"grants,omitempty"`
 	// The holders of the connections that have had a claim. Package conntrack defines the encoding.
@@ -1436,6 +1438,13 @@ func (x *Transfer) GetReplayRecords() []*ReplayRecord {
 		return x.ReplayRecords
 	}
 	return nil
+}
+
+func (x *Transfer) GetHasTruncatedReplays() bool {
+	if x != nil {
+		return x.HasTruncatedReplays
+	}
+	return false
 }
 
 func (x *Transfer) GetGeneration() uint64 {
@@ -1739,7 +1748,7 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"qemu_state\x18\b \x01(\tR\tqemuState\"\x0e\n" +
 	"\fWatchRequest\"\x0f\n" +
-	"\rWatchResponse\"\x8f\x05\n" +
+	"\rWatchResponse\"\xc4\x05\n" +
 	"\bTransfer\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x02vm\x18\x02 \x01(\v2\x15.ovgate.v1.VMIdentityR\x02vm\x12\x14\n" +
@@ -1751,7 +1760,8 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\x13source_registration\x18\b \x01(\v2\x11.ovgate.v1.SignedR\x12sourceRegistration\x12%\n" +
 	"\x0ereserved_epoch\x18\t \x01(\x04R\rreservedEpoch\x12)\n" +
 	"\x10overdue_segments\x18\x0f \x03(\fR\x0foverdueSegments\x12?\n" +
-	"\x0ereplay_records\x18\xf5\x01 \x03(\v2\x17.ovgate.v1.ReplayRecordR\rreplayRecords\x12\x1e\n" +
+	"\x0ereplay_records\x18\xf5\x01 \x03(\v2\x17.ovgate.v1.ReplayRecordR\rreplayRecords\x123\n" +
+	"\x15has_truncated_replays\x18\xf6\x01 \x01(\bR\x13hasTruncatedReplays\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\x04R\n" +
 	"generation\x12)\n" +

@@ -183,6 +183,8 @@ type MeshMessage struct {
 	//	*MeshMessage_HealthReport
 	//	*MeshMessage_FailoverQuery
 	//	*MeshMessage_FailoverAnswer
+	//	*MeshMessage_ReplayRequest
+	//	*MeshMessage_ReplayPart
 	Body          isMeshMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -576,6 +578,24 @@ func (x *MeshMessage) GetFailoverAnswer() *FailoverAnswer {
 	return nil
 }
 
+func (x *MeshMessage) GetReplayRequest() *ReplayRequest {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_ReplayRequest); ok {
+			return x.ReplayRequest
+		}
+	}
+	return nil
+}
+
+func (x *MeshMessage) GetReplayPart() *ReplayPart {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_ReplayPart); ok {
+			return x.ReplayPart
+		}
+	}
+	return nil
+}
+
 type isMeshMessage_Body interface {
 	isMeshMessage_Body()
 }
@@ -741,6 +761,14 @@ type MeshMessage_FailoverAnswer struct {
 	FailoverAnswer *FailoverAnswer `protobuf:"bytes,246,opt,name=failover_answer,json=failoverAnswer,proto3,oneof"`
 }
 
+type MeshMessage_ReplayRequest struct {
+	ReplayRequest *ReplayRequest `protobuf:"bytes,247,opt,name=replay_request,json=replayRequest,proto3,oneof"`
+}
+
+type MeshMessage_ReplayPart struct {
+	ReplayPart *ReplayPart `protobuf:"bytes,248,opt,name=replay_part,json=replayPart,proto3,oneof"`
+}
+
 func (*MeshMessage_Heartbeat) isMeshMessage_Body() {}
 
 func (*MeshMessage_LocationUpdate) isMeshMessage_Body() {}
@@ -818,6 +846,10 @@ func (*MeshMessage_HealthReport) isMeshMessage_Body() {}
 func (*MeshMessage_FailoverQuery) isMeshMessage_Body() {}
 
 func (*MeshMessage_FailoverAnswer) isMeshMessage_Body() {}
+
+func (*MeshMessage_ReplayRequest) isMeshMessage_Body() {}
+
+func (*MeshMessage_ReplayPart) isMeshMessage_Body() {}
 
 // Hello presents the sender's signed Registration. It is the only unauthenticated control message.
 type Hello struct {
@@ -3187,7 +3219,7 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x18ovgate/v1/failover.proto\x1a\x1bovgate/v1/publication.proto\"\xf2\x13\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x18ovgate/v1/failover.proto\x1a\x1bovgate/v1/publication.proto\"\xf1\x14\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -3232,7 +3264,10 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\rholder_denial\x18I \x01(\v2\x17.ovgate.v1.HolderDenialH\x00R\fholderDenial\x12?\n" +
 	"\rhealth_report\x18\xd8\x01 \x01(\v2\x17.ovgate.v1.HealthReportH\x00R\fhealthReport\x12B\n" +
 	"\x0efailover_query\x18\xf5\x01 \x01(\v2\x18.ovgate.v1.FailoverQueryH\x00R\rfailoverQuery\x12E\n" +
-	"\x0ffailover_answer\x18\xf6\x01 \x01(\v2\x19.ovgate.v1.FailoverAnswerH\x00R\x0efailoverAnswerB\x06\n" +
+	"\x0ffailover_answer\x18\xf6\x01 \x01(\v2\x19.ovgate.v1.FailoverAnswerH\x00R\x0efailoverAnswer\x12B\n" +
+	"\x0ereplay_request\x18\xf7\x01 \x01(\v2\x18.ovgate.v1.ReplayRequestH\x00R\rreplayRequest\x129\n" +
+	"\vreplay_part\x18\xf8\x01 \x01(\v2\x15.ovgate.v1.ReplayPartH\x00R\n" +
+	"replayPartB\x06\n" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
@@ -3485,8 +3520,10 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*HealthReport)(nil),        // 43: ovgate.v1.HealthReport
 	(*FailoverQuery)(nil),       // 44: ovgate.v1.FailoverQuery
 	(*FailoverAnswer)(nil),      // 45: ovgate.v1.FailoverAnswer
-	(*Location)(nil),            // 46: ovgate.v1.Location
-	(*ConnectionProgress)(nil),  // 47: ovgate.v1.ConnectionProgress
+	(*ReplayRequest)(nil),       // 46: ovgate.v1.ReplayRequest
+	(*ReplayPart)(nil),          // 47: ovgate.v1.ReplayPart
+	(*Location)(nil),            // 48: ovgate.v1.Location
+	(*ConnectionProgress)(nil),  // 49: ovgate.v1.ConnectionProgress
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	4,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
@@ -3528,28 +3565,30 @@ var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	43, // 36: ovgate.v1.MeshMessage.health_report:type_name -> ovgate.v1.HealthReport
 	44, // 37: ovgate.v1.MeshMessage.failover_query:type_name -> ovgate.v1.FailoverQuery
 	45, // 38: ovgate.v1.MeshMessage.failover_answer:type_name -> ovgate.v1.FailoverAnswer
-	40, // 39: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	6,  // 40: ovgate.v1.Heartbeat.feed_status:type_name -> ovgate.v1.FeedStatus
-	5,  // 41: ovgate.v1.Heartbeat.link_health:type_name -> ovgate.v1.LinkHealth
-	40, // 42: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
-	46, // 43: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 44: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	46, // 45: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	46, // 46: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
-	40, // 47: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
-	47, // 48: ovgate.v1.SessionClaim.progress:type_name -> ovgate.v1.ConnectionProgress
-	26, // 49: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
-	29, // 50: ovgate.v1.SessionClaims.notice:type_name -> ovgate.v1.TransferNotice
-	28, // 51: ovgate.v1.SessionClaims.replay_notice:type_name -> ovgate.v1.ReplayNotice
-	26, // 52: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
-	1,  // 53: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
-	30, // 54: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
-	32, // 55: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	46, // 39: ovgate.v1.MeshMessage.replay_request:type_name -> ovgate.v1.ReplayRequest
+	47, // 40: ovgate.v1.MeshMessage.replay_part:type_name -> ovgate.v1.ReplayPart
+	40, // 41: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	6,  // 42: ovgate.v1.Heartbeat.feed_status:type_name -> ovgate.v1.FeedStatus
+	5,  // 43: ovgate.v1.Heartbeat.link_health:type_name -> ovgate.v1.LinkHealth
+	40, // 44: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	48, // 45: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 46: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	48, // 47: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	48, // 48: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
+	40, // 49: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
+	49, // 50: ovgate.v1.SessionClaim.progress:type_name -> ovgate.v1.ConnectionProgress
+	26, // 51: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
+	29, // 52: ovgate.v1.SessionClaims.notice:type_name -> ovgate.v1.TransferNotice
+	28, // 53: ovgate.v1.SessionClaims.replay_notice:type_name -> ovgate.v1.ReplayNotice
+	26, // 54: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
+	1,  // 55: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
+	30, // 56: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
+	32, // 57: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -3600,6 +3639,8 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_HealthReport)(nil),
 		(*MeshMessage_FailoverQuery)(nil),
 		(*MeshMessage_FailoverAnswer)(nil),
+		(*MeshMessage_ReplayRequest)(nil),
+		(*MeshMessage_ReplayPart)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
