@@ -13,6 +13,7 @@
 //	fencing.go   claims on sessions that move between gateways
 //	evidence.go  whether a connection from a file is dead
 //	state.go     the state file
+//	final_replays.go and replay_fetch.go carry the records for failovers through restarts and migrations
 //	deletions.go the files of unconfirmed deletions
 //	destination.go whether a migration's destination has a guest that another host asks for
 //
@@ -65,6 +66,8 @@ type Agent struct {
 	subscription       *feed.Subscription
 	answers            answerWaiters
 	guestQueries       guestQueries
+	finalReplays       finalReplays
+	replayFetches      replayFetches
 	state              *statefile.File
 	deletions          deletionFiles
 	followers          *qemu.Set
@@ -109,11 +112,14 @@ func Start(ctx context.Context, config Config, options Options) (*Agent, error) 
 		reporterSignal:  wait.NewSignal(),
 		answers:         answerWaiters{waiters: map[*answerWaiter]bool{}},
 		guestQueries:    guestQueries{pending: map[guestQueryKey]chan bool{}},
+		finalReplays:    finalReplays{byVM: map[model.VMID]*finalRecords{}, byRequest: map[replayFetchKey]*finalRecords{}},
+		replayFetches:   replayFetches{pending: map[replayFetchKey]*replayFetch{}},
 		handoffs:        map[model.VMID][]byte{},
 		gateways:        newGatewayRecords(),
 	}
 	agent.close = sync.OnceValue(agent.shutDown)
 	ctx, agent.stop = context.WithCancel(ctx)
+	agent.replayFetches.ctx = ctx
 	if err := agent.start(ctx, config, options, endpoint); err != nil {
 		return nil, errors.Join(err, agent.Close())
 	}
@@ -242,21 +248,29 @@ func (agent *Agent) joinMesh(credentials *pki.Credentials, socket *tunnel.Socket
 func (agent *Agent) Close() error { return agent.close() }
 
 func (agent *Agent) shutDown() (err error) {
+	var attachments []*datapath.Attachment
 	agent.eventMutex.Lock()
 	agent.isClosed = true
 	if agent.plane != nil {
 		agent.saveArrivals()
-		for _, attached := range agent.plane.ListAttachments() {
-			attached.Disconnect()
-		}
+		attachments = agent.plane.ListAttachments()
+	}
+	for _, attached := range attachments {
+		attached.Disconnect()
 	}
 	agent.eventMutex.Unlock()
+	for _, attached := range attachments {
+		if hasReplays, _ := attached.DescribeReplays(); hasReplays {
+			agent.keepFinalReplays(attached, agent.followers.FindRecord(attached.VM().ID).GetDestination().GetName())
+		}
+	}
 	agent.preparedDevices.close()
 	agent.stop()
 	for index := len(agent.closers) - 1; index >= 0; index-- {
 		err = errors.Join(err, agent.closers[index]())
 	}
 	agent.goroutines.Wait()
+	agent.saveFinalReplays()
 	if agent.plane != nil {
 		err = errors.Join(err, agent.plane.CloseFastPath())
 	}

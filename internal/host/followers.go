@@ -81,10 +81,11 @@ func (agent followerAgent) PrepareVM(offer []byte) (conntrack.Table, error) {
 	return received.connections, agent.prepareVM(agent.ctx, received)
 }
 
-func (agent followerAgent) ConnectVM(eventName string, identity *ovgatev1.VMIdentity, port tap.Config, connections conntrack.Table, event qemu.TableEvent) error {
+func (agent followerAgent) ConnectVM(eventName string, identity *ovgatev1.VMIdentity, port tap.Config, guest qemu.Guest, event qemu.TableEvent) error {
 	vm, err := decodeVM(identity)
 	if err == nil {
-		_, err = agent.connectVM(eventName, vm, TAPPort(port), datapath.GuestState{Connections: connections}, func(now time.Time) error { return event(agent.table, now) })
+		state := datapath.GuestState{Connections: guest.Connections, Process: guest.Process, AwaitsReplays: guest.Source.Endpoint.IsValid() && guest.Source != agent.self}
+		_, err = agent.connectVM(eventName, vm, TAPPort(port), guestOrigin{GuestState: state, source: guest.Source}, func(now time.Time) error { return event(agent.table, now) })
 	}
 	return err
 }
@@ -115,6 +116,15 @@ func (agent followerAgent) forwardOverdueSegments(attached *datapath.Attachment,
 			return
 		}
 		attached.ForwardOverdueSegments(next)
+	}
+}
+
+func (agent followerAgent) KeepReplays(id model.VMID, destination string) {
+	agent.eventMutex.Lock()
+	defer agent.eventMutex.Unlock()
+	if _, attached := agent.getVM(id); attached != nil {
+		attached.Disconnect()
+		agent.keepFinalReplays(attached, destination)
 	}
 }
 

@@ -79,7 +79,8 @@ func (agent *Agent) handleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessa
 		agent.answerGuestSearch(sender, query)
 		return
 	}
-	if sender.Role == ovgatev1.Role_ROLE_HOST && (agent.handleGrantMessage(sender, message) || agent.handleGuestMessage(sender, message) || agent.domains.HandleMessage(sender, message)) {
+	if sender.Role == ovgatev1.Role_ROLE_HOST && (agent.handleGrantMessage(sender, message) || agent.handleGuestMessage(sender, message) ||
+		agent.handleReplayMessage(sender, message) || agent.domains.HandleMessage(sender, message)) {
 		return
 	}
 	if sender.Role == ovgatev1.Role_ROLE_GATEWAY {

@@ -18,6 +18,7 @@ func (agent *Agent) loadState(directory string) error {
 		agent.logger.Warn("continuing with the readable part of the state file", "error", err)
 	}
 	agent.addGateways(gateways)
+	agent.loadFinalReplays()
 	return nil
 }
 

@@ -17,6 +17,7 @@ func (agent *Agent) runSweeper(ctx context.Context) {
 		agent.removeUnlistedGateways()
 		agent.followers.RemoveExpiredDepartures(time.Now())
 		agent.state.RemoveUnclaimed(time.Now())
+		agent.removeExpiredReplays(time.Now())
 		agent.plane.SweepConnections(ctx)
 	}
 }

@@ -44,7 +44,7 @@ const (
 	// FailoverAvailable answers a query: the agent or the guest has every byte from its position on.
 	FailoverAvailable FailoverOutcome = 1 + iota
 	FailoverGranted
-	// FailoverNotRunning means that the VM does not run on the host at the query's epoch.
+	// FailoverNotRunning means that the VM does not run on the host at the query's epoch, or that its records have yet to arrive.
 	FailoverNotRunning
 	// FailoverHeld means that the agent has no verdict on the session's holder.
 	FailoverHeld

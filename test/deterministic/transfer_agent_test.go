@@ -10,6 +10,7 @@ import (
 
 	sessiontransfer "github.com/ovgate/ovgate/internal/gateway/transfer"
 	"github.com/ovgate/ovgate/internal/host/datapath/conntrack"
+	"github.com/ovgate/ovgate/internal/host/datapath/replay"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -121,7 +122,11 @@ func (s *transferSimulation) runVM() {
 		vm.destination, vm.epoch = drawElement(s.simulation, others), vm.epoch+1
 		return
 	case vm.losesRecords && s.drawEvent(5*time.Second):
+		final := vm.table.EncodeFinalReplays(s.now)
 		s.attachVM(s.startAgent(vm.agent.machine), nil)
+		if len(final) > 0 && s.random.IntN(2) == 0 {
+			vm.table.AddFinalReplays(final, replay.MaxSize, s.now) // The previous agent has exited in order.
+		}
 	}
 	if len(s.sessions) > 0 && s.drawEvent(50*time.Millisecond) {
 		// The guest writes on a session that is not idle.
@@ -159,7 +164,9 @@ func (s *transferSimulation) resumeVM() {
 		vm.epoch, vm.heldPackets = vm.epoch+1, nil
 		s.attachVM(vm.agent, append([]byte{}, handoff...))
 	case vm.losesRecords && s.random.IntN(2) == 0:
+		final := vm.table.EncodeFinalReplays(s.now)
 		s.attachVM(destination, nil)
+		s.fetchFinalReplays(final)
 		connections, fences := conntrack.SplitEncoding(vm.offer)
 		for _, part := range [][]byte{connections, fences, handoff} {
 			if s.random.IntN(2) == 0 {
@@ -173,6 +180,22 @@ func (s *transferSimulation) resumeVM() {
 		deliver()
 	}
 	vm.heldPackets = nil
+}
+
+// fetchFinalReplays gives the VM's new Table any number of the source's records, after a delay.
+func (s *transferSimulation) fetchFinalReplays(final []byte) {
+	vm, attachmentIndex := &s.vm, s.vm.attachmentIndex
+	if len(final) == 0 {
+		return
+	}
+	vm.table.AwaitReplays()
+	final = final[:min(len(final), s.random.IntN(4*len(final)))]
+	s.schedule(s.drawDuration(2*time.Second), func() {
+		if vm.attachmentIndex == attachmentIndex && vm.destination == nil {
+			vm.table.AddFinalReplays(final, replay.MaxSize, s.now)
+			vm.table.EndReplayWait()
+		}
+	})
 }
 
 // attachVM takes a handoff unless that is nil, and adds the content of a current, old or empty disk.

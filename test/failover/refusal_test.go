@@ -41,18 +41,12 @@ func TestDeletedTokenPreventsFailover(t *testing.T) {
 	fleet.requireFailover(kept, "gateway-0")
 }
 
-// The holder has acknowledged the guest's bytes, which no restarted agent has.
+// The holder has acknowledged the guest's bytes, which the successor of a killed agent lacks.
 func TestLostRecordEndsTheSessionWithoutEOF(t *testing.T) {
 	t.Parallel()
 	fleet := startFleet(t, 2, "--standalone-agents")
 	restartAgent := func() {
-		requireSuccess(t, syscall.Kill(fleet.GetNode("host-0").PID, syscall.SIGKILL))
-		harness.WaitUntil(t, harness.IOTimeout, func() error {
-			if pid := fleet.GetNode("host-0").PID; pid != 0 {
-				return fmt.Errorf("the agent still runs as process %d", pid)
-			}
-			return nil
-		})
+		fleet.stopAgent(syscall.SIGKILL)
 		fleet.RunSim("node", "start", "host-0")
 	}
 	idle, blocked := fleet.openSession("gateway-0"), fleet.openSession("gateway-0")
@@ -61,12 +55,7 @@ func TestLostRecordEndsTheSessionWithoutEOF(t *testing.T) {
 	// The holder's claim completes the new record, which lacks only the earlier bytes.
 	restartAgent()
 	duplex.RequireExchange(t, idle...)
-	harness.WaitUntil(t, harness.IOTimeout, func() error {
-		if count := harness.SumMetric(t, fleet.GetNode("host-0"), "ovgate_host_session_claims_total", `outcome="granted"`); count < 2 {
-			return fmt.Errorf("the agent has granted %v claims, expected 2", count)
-		}
-		return nil
-	})
+	fleet.waitForClaims(2)
 	start := time.Now()
 	fleet.RunSim("node", "kill", "gateway-0")
 	duplex.RequireClientResets(t, blocked, client.CodeGatewayLost, start, 2*duplex.Timeout)

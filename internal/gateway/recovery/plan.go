@@ -147,6 +147,8 @@ func (plan *Plan) PlanResend() (start, end frame.Offset, err error) {
 	switch {
 	case plan.sent > limit || request.CreditLimit-min(plan.acknowledged, request.SentOffset) > frame.MaxWindow:
 		return 0, 0, fmt.Errorf("the guest has %d to %d bytes, but the client has sent %d with a credit limit of %d", plan.acknowledged, plan.sent, request.SentOffset, request.CreditLimit)
+	case getOffset(progress.Sent) < int64(request.AcknowledgedOffset):
+		return 0, 0, fmt.Errorf("the guest has acknowledged %d bytes, but the record of its host ends at %d", request.AcknowledgedOffset, getOffset(progress.Sent))
 	case int32(progress.Received-plan.getGuestSequence()) > 0:
 		return 0, 0, errors.New("the client's credit does not cover the bytes that its gateway has acknowledged")
 	}

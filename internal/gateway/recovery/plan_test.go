@@ -61,13 +61,14 @@ func FuzzPlan(f *testing.F) {
 			f.Add(offset, offset, uint16(0), uint16(20), uint16(70), uint16(100), uint16(900), uint16(500), flags)
 			f.Add(offset, offset, uint16(50), uint16(20), uint16(101), uint16(100), uint16(0), uint16(0), flags|1)
 			f.Add(offset, offset, uint16(100), uint16(101), uint16(101), uint16(100), uint16(10), uint16(500), flags|1)
+			f.Add(offset, offset, uint16(50), uint16(20), uint16(49), uint16(100), uint16(0), uint16(0), flags)
 		}
 	}
 	f.Fuzz(func(t *testing.T, uploadOffset, downloadOffset uint64, confirmedSize, acknowledgedSize, sentSize, clientSentSize, replaySize, downloadCredit uint16, flags uint8) {
 		c := crash{uploadOffset % (1 << 60), downloadOffset % (1 << 60), confirmedSize, acknowledgedSize, sentSize, clientSentSize, replaySize, downloadCredit, flags&1 != 0, flags&2 != 0, flags&4 != 0}
 		limit := int(clientSentSize) + int(flags&1)
 		snapshot := c.recoverSession()
-		if isValid := confirmedSize <= clientSentSize && int(max(acknowledgedSize, sentSize)) <= limit; (snapshot != nil) != isValid {
+		if isValid := confirmedSize <= min(clientSentSize, sentSize) && int(max(acknowledgedSize, sentSize)) <= limit; (snapshot != nil) != isValid {
 			t.Fatalf("%+v: the Plan accepts it: %t, expected %t", c, snapshot != nil, isValid)
 		}
 		if snapshot == nil {

@@ -1,6 +1,8 @@
 package datapath
 
 import (
+	"sync"
+
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -12,6 +14,8 @@ import (
 
 // maxHostReplaySize bounds the bytes that a host keeps for the failovers of all its guests.
 const maxHostReplaySize = 512 << 20
+
+func (plane *Plane) getFreeReplaySize() int { return maxHostReplaySize - int(plane.replaySize.Load()) }
 
 func describeSegment(described *packet.Packet) replay.Segment {
 	tcp := described.TCP
@@ -32,7 +36,7 @@ func (attached *Attachment) trackGuestReplay(key conntrack.Key, outbound *packet
 	segment := describeSegment(outbound)
 	attached.mutex.Lock()
 	defer attached.mutex.Unlock()
-	attached.connections.TrackGuestReplay(key, &segment, maxHostReplaySize-int(attached.plane.replaySize.Load()))
+	attached.connections.TrackGuestReplay(key, &segment, attached.plane.getFreeReplaySize())
 	attached.countReplaySizeLocked()
 }
 
@@ -53,6 +57,48 @@ func (attached *Attachment) EncodeReplayRecords() []*ovgatev1.ReplayRecord {
 	attached.mutex.Lock()
 	defer attached.mutex.Unlock()
 	return attached.connections.EncodeReplays(attached.plane.getUptime())
+}
+
+// GetProcess returns GuestState.Process.
+func (attached *Attachment) GetProcess() string { return attached.process }
+
+// DescribeReplays reports whether any connection has a record, and whether EncodeReplayRecords may omit bytes.
+func (attached *Attachment) DescribeReplays() (hasReplays, exceedsHandoff bool) {
+	attached.mutex.Lock()
+	defer attached.mutex.Unlock()
+	return attached.connections.HasReplays(), attached.connections.ExceedsHandoff()
+}
+
+// CaptureReplays follows Disconnect. Its result encodes the final records at the first call, so that no pause waits for that.
+func (attached *Attachment) CaptureReplays() (encode func() []byte) {
+	now := attached.plane.getUptime()
+	return sync.OnceValue(func() []byte {
+		attached.mutex.Lock()
+		defer attached.mutex.Unlock()
+		return attached.connections.EncodeFinalReplays(now)
+	})
+}
+
+// AddFinalReplays is conntrack.Table.AddFinalReplays after GuestState.AwaitsReplays.
+func (attached *Attachment) AddFinalReplays(encoded []byte) (rest []byte) {
+	attached.mutex.Lock()
+	defer attached.mutex.Unlock()
+	rest = attached.connections.AddFinalReplays(encoded, attached.plane.getFreeReplaySize(), attached.plane.getUptime())
+	attached.countReplaySizeLocked()
+	return rest
+}
+
+// EndReplayWait follows the last AddFinalReplays, whose records may have added connections.
+func (attached *Attachment) EndReplayWait() {
+	attached.mutex.Lock()
+	attached.connections.EndReplayWait()
+	hasReplays := attached.connections.HasReplays()
+	attached.mutex.Unlock()
+	if hasReplays {
+		attached.plane.State.AddConnections(attached.vm.ID, attached.EncodeConnections())
+		attached.plane.HandleVerdict()
+		attached.subscribeGateways(attached.listGateways())
+	}
 }
 
 func (plane *Plane) hasVerdict(gateway model.IncarnationID) bool {

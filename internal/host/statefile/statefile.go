@@ -63,6 +63,8 @@ type File struct {
 	unclaimed  map[model.VMID][]byte
 	placements map[model.VMID]savedPlacement
 	pending    changes
+	// finalVersion is zero unless Run has ended with a complete file.
+	finalVersion fileVersion
 }
 
 // New returns the File in directory, which must exist. It performs no I/O.
@@ -220,4 +222,5 @@ func (file *File) Run(ctx context.Context, source Source, handleError func(error
 			file.signal.Notify()
 		}
 	}
+	file.recordFinalVersion(output.file)
 }

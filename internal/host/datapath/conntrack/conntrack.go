@@ -8,7 +8,7 @@
 // since. One from a file is unverified until the agent hears its gateway.
 //
 // A session may move to another gateway. fence.go decides who holds it, and inquiry.go asks when the record cannot tell.
-// failover.go lets a gateway take a session from a dead holder.
+// failover.go lets a gateway take a session from a dead holder, and final_replays.go carries its records to the next Table.
 package conntrack
 
 import (
@@ -121,6 +121,8 @@ type Table struct {
 	// replays has the connections that allow failover. replaySize is the sum of their sizes.
 	replays    map[Key]*replay.Record
 	replaySize int
+	// supersededReplays is nil except between AwaitReplays and EndReplayWait. It has the connections with a grant or an ended record since then.
+	supersededReplays map[Key]bool
 }
 
 // Len returns the number of connections, including recently closed ones.
@@ -344,6 +346,7 @@ func (table *Table) Encode() []byte {
 		buffer = appendRecord(buffer, key, value)
 	}
 	for key, value := range table.fences {
+		value.hadReplay = value.hadReplay && !value.isVerified || table.findFailoverRecord(key) != nil
 		buffer = appendFence(buffer, key, value)
 	}
 	return buffer

@@ -47,6 +47,7 @@ func (table *Table) removeReplay(key Key) {
 		table.replaySize -= record.Size()
 		record.Clear()
 		delete(table.replays, key)
+		table.supersedeFinalReplay(key)
 	}
 }
 
@@ -63,7 +64,7 @@ func (table *Table) TrackGatewayReplay(key Key, segment *replay.Segment, mark tu
 	case mark == 0:
 	case isTracked:
 		table.replaySize -= record.Size()
-		record.DiscardBefore(seqnum.Value(mark.GetSequence(uint32(segment.Acknowledgment))))
+		record.Confirm(seqnum.Value(mark.GetSequence(uint32(segment.Acknowledgment))))
 		table.replaySize += record.Size()
 	default:
 		// One of the two is from an earlier connection. Without a further claim, the new record grants nothing.
@@ -99,6 +100,7 @@ func (table *Table) ApplyReplayNotice(sender model.IncarnationID, claim model.Se
 	case present.session != claim.Session || claim.Term < present.term || claim.Term == present.term && sender != present.holder:
 	case hasEnded:
 		table.removeReplay(claim.Connection)
+		table.supersedeFinalReplay(claim.Connection)
 	default:
 		table.followTransfer(claim.Connection, sender, claim.Term)
 	}
@@ -135,7 +137,7 @@ func (table *Table) QueryFailover(query model.FailoverQuery, queryEpoch, running
 	record, present := table.findFailoverRecord(key), table.fences[key]
 	result := model.FailoverResult{Holder: present.holder, Term: present.term}
 	switch {
-	case queryEpoch != runningEpoch:
+	case queryEpoch != runningEpoch, record == nil && table.isAwaitingReplays():
 		return model.FailoverResult{Outcome: model.FailoverNotRunning}
 	case record == nil || present.session != query.Session:
 		return model.FailoverResult{Outcome: model.FailoverNoRecord}
@@ -152,6 +154,9 @@ func (table *Table) QueryFailover(query model.FailoverQuery, queryEpoch, running
 		return result
 	}
 	size, hasFin, isCovered := record.FindBytes(seqnum.Value(query.Position))
+	if !isCovered && table.isAwaitingReplays() {
+		return model.FailoverResult{Outcome: model.FailoverNotRunning}
+	}
 	if !isCovered {
 		if present.holder == query.LostHolder {
 			table.removeReplay(key) // The guest's reset need not wait.
@@ -223,12 +228,19 @@ func (table *Table) sweepReplays() {
 	}
 }
 
-// EncodeReplays returns the records for a handoff. The smallest get their bytes first.
-func (table *Table) EncodeReplays(now time.Duration) (messages []*ovgatev1.ReplayRecord) {
+func (table *Table) sortReplaysBySize() []Key {
 	keys := slices.SortedFunc(maps.Keys(table.replays), compareKeys)
 	slices.SortStableFunc(keys, func(left, right Key) int { return table.replays[left].Size() - table.replays[right].Size() })
+	return keys
+}
+
+// ExceedsHandoff reports whether EncodeReplays may omit bytes.
+func (table *Table) ExceedsHandoff() bool { return table.replaySize > maxHandoffReplaySize }
+
+// EncodeReplays returns the records for a handoff. The smallest get their bytes first.
+func (table *Table) EncodeReplays(now time.Duration) (messages []*ovgatev1.ReplayRecord) {
 	freeSize := maxHandoffReplaySize
-	for _, key := range keys {
+	for _, key := range table.sortReplaysBySize() {
 		if record := table.findFailoverRecord(key); record != nil {
 			message := record.Encode(freeSize, now)
 			message.Connection = wire.EncodeConnectionKey(key)

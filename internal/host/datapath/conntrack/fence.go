@@ -18,6 +18,8 @@ type fence struct {
 	// isVerified is set if no later claim can have been granted. Otherwise the fence only refuses the
 	// session's earlier terms: it passes no packet in either direction, and causes no reset.
 	isVerified bool
+	// hadReplay is set if the fence is from the encoding of a connection that allowed failover.
+	hadReplay bool
 }
 
 // HasFences reports whether AdmitInbound can refuse a packet from its sender's own address.
@@ -52,6 +54,7 @@ func (table *Table) ApplyClaim(claimant model.IncarnationID, claim model.Session
 		table.followTransfer(key, claim.LostHolder, claim.Term-1)
 	}
 	present, isFenced := table.fences[key]
+	present.hadReplay = false
 	value := table.entries[key]
 	result = model.ClaimResult{Claim: claim, Holder: value.incarnation}
 	if isFenced {
@@ -70,6 +73,9 @@ func (table *Table) ApplyClaim(claimant model.IncarnationID, claim model.Session
 		table.openInquiry(key)
 		result.Outcome = model.ClaimConflict
 		return result, nil
+	case claim.NeedsFence && !present.isVerified && table.isAwaitingReplays():
+		result.Outcome = model.ClaimNotRunning
+		return result, nil
 	case claim.NeedsFence && !present.isVerified:
 		// This Table cannot tell whether another gateway has recovered the session.
 		result.Outcome = model.ClaimFenceLost
@@ -84,6 +90,7 @@ func (table *Table) ApplyClaim(claimant model.IncarnationID, claim model.Session
 		table.removeReplay(key)
 	}
 	table.applyClaimedProgress(key, claim.Progress)
+	table.supersedeFinalReplay(key)
 	if value.flags&flagUnverified != 0 || isFenced && !isSameSession {
 		value = entry{}
 	}

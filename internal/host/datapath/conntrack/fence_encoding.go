@@ -9,7 +9,7 @@ import (
 )
 
 // FenceSize is the size of an encoded fence: a connection record with the holder, flagsFence and 1 if the fence is
-// verified, then session ID (8), term (4), initial sequence number (4), reserved (2). Term 0 removes the key's fence.
+// verified, then session ID (8), term (4), initial sequence number (4), hadReplay (1), reserved (1). Term 0 removes the key's fence.
 const FenceSize = 2 * RecordSize
 
 // flagsFence occurs in no other record.
@@ -28,6 +28,9 @@ func appendFence(buffer []byte, key Key, value fence) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(value.session))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(value.term))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(value.initialSequence))
+	if value.hadReplay {
+		return append(buffer, 1, 0)
+	}
 	return append(buffer, 0, 0)
 }
 
@@ -35,7 +38,7 @@ func appendFence(buffer []byte, key Key, value fence) []byte {
 func (table *Table) decodeFence(key Key, prefix entry, rest []byte) {
 	value := fence{
 		holder: prefix.incarnation, isVerified: prefix.idleCount == 1, session: model.SessionID(binary.BigEndian.Uint64(rest)),
-		term: model.Term(binary.BigEndian.Uint32(rest[8:])), initialSequence: seqnum.Value(binary.BigEndian.Uint32(rest[12:])),
+		term: model.Term(binary.BigEndian.Uint32(rest[8:])), initialSequence: seqnum.Value(binary.BigEndian.Uint32(rest[12:])), hadReplay: rest[16] == 1,
 	}
 	if value.term == 0 {
 		delete(table.fences, key)

@@ -113,7 +113,7 @@ func (table *Table) concludeInquiries(evidence Evidence) {
 	for key, open := range table.inquiries {
 		kind, asked := table.planInquiry(key, evidence)
 		isDenied := open.isCurrent(kind, asked) && len(open.awaited) == 0
-		if !isDenied || kind == kindUnverified && len(asked) == 0 && !evidence.HasCurrentFeed() {
+		if !isDenied || table.expectsReplay(key) || kind == kindUnverified && len(asked) == 0 && !evidence.HasCurrentFeed() {
 			continue
 		}
 		delete(table.inquiries, key)

@@ -17,12 +17,15 @@ func (r *Record) Encode(limit int, now time.Duration) *ovgatev1.ReplayRecord {
 	for _, stored := range slices.Backward(r.ranges) {
 		if size := min(int(stored.start.Size(stored.end)), limit); size > 0 {
 			start := stored.end - seqnum.Value(size)
-			message.Ranges, limit = append(message.Ranges, &ovgatev1.ReplayRange{Sequence: uint32(start), Data: r.ReadBytes(start, size)}), limit-size
+			message.Ranges, limit = append(message.Ranges, &ovgatev1.ReplayRange{Sequence: uint32(start), Data: r.copyBytes(start, size)}), limit-size
 		}
 	}
 	slices.Reverse(message.Ranges)
 	if r.hasFin {
 		message.FinSequence = new(uint32(r.finSequence))
+	}
+	if r.hasPositionLimit {
+		message.PositionLimit = new(uint32(r.positionLimit))
 	}
 	if r.WaitStart != 0 {
 		message.WaitedNs = int64(now - r.WaitStart)
@@ -38,6 +41,7 @@ func Decode(message *ovgatev1.ReplayRecord, now time.Duration) *Record {
 	}
 	r := NewFromProgress(*progress)
 	r.hasFin, r.finSequence = message.FinSequence != nil, seqnum.Value(message.GetFinSequence())
+	r.hasPositionLimit, r.positionLimit = message.PositionLimit != nil, seqnum.Value(message.GetPositionLimit())
 	for index, stored := range message.Ranges {
 		sequence := seqnum.Value(stored.GetSequence())
 		if index == 0 && sequence.LessThan(r.start) {

@@ -51,6 +51,16 @@ type Record struct {
 	start  seqnum.Value
 	queue  bytequeue.Queue
 	ranges []storedRange
+
+	// These serve final.go. origin is the first value of start, and isPastOrigin is set once the stream is MaxSize beyond it.
+	origin       seqnum.Value
+	isPastOrigin bool
+	// confirmed is the highest argument of Confirm, if hasConfirmed.
+	confirmed    seqnum.Value
+	hasConfirmed bool
+	// positionLimit is that of EncodeFinal, if hasPositionLimit.
+	positionLimit    seqnum.Value
+	hasPositionLimit bool
 }
 
 // NewFromSegment begins with a gateway's segment. The Record needs Complete before it serves a failover.
@@ -58,6 +68,7 @@ func NewFromSegment(segment *Segment) *Record {
 	r := &Record{
 		progress: model.Progress{Received: uint32(segment.Acknowledgment), Sent: uint32(segment.Sequence), Timestamp: segment.Timestamp},
 		start:    segment.Acknowledgment,
+		origin:   segment.Acknowledgment,
 	}
 	r.TrackGatewaySegment(segment)
 	return r
@@ -65,7 +76,7 @@ func NewFromSegment(segment *Segment) *Record {
 
 // NewFromProgress begins with a holder's claim.
 func NewFromProgress(progress model.Progress) *Record {
-	return &Record{progress: progress, isComplete: true, start: seqnum.Value(progress.Received)}
+	return &Record{progress: progress, isComplete: true, start: seqnum.Value(progress.Received), origin: seqnum.Value(progress.Received)}
 }
 
 func raiseNumber(number *uint32, candidate uint32) {
@@ -79,12 +90,15 @@ func (r *Record) isNear(received, sent seqnum.Value) bool {
 	return received.InWindow(seqnum.Value(r.progress.Received-MaxSize), 2*MaxSize) && sent.InWindow(seqnum.Value(r.progress.Sent-MaxSize), 2*MaxSize)
 }
 
-// Complete takes the numbers of a holder's claim, which cover each packet that has not passed this Record. It returns IsComplete.
+// Complete takes the numbers of a holder's claim, which cover each packet that has not passed this Record. It reports false for those of another connection.
 func (r *Record) Complete(claimed model.Progress) bool {
-	if r.isComplete || !r.isNear(seqnum.Value(claimed.Received), seqnum.Value(claimed.Sent)) {
-		return r.isComplete
+	if r.isComplete && !r.hasPositionLimit {
+		return true
 	}
-	r.isComplete = true
+	if !r.isNear(seqnum.Value(claimed.Received), seqnum.Value(claimed.Sent)) {
+		return false
+	}
+	r.isComplete, r.hasPositionLimit = true, false
 	p := &r.progress
 	raiseNumber(&p.Received, claimed.Received)
 	raiseNumber(&p.Sent, claimed.Sent)
@@ -129,6 +143,7 @@ func (r *Record) TrackGatewaySegment(segment *Segment) (isTracked bool) {
 	raiseNumber(&r.progress.Sent, uint32(end))
 	raiseNumber(&r.progress.Received, uint32(segment.Acknowledgment))
 	raiseNumber(&r.progress.Timestamp, segment.Timestamp)
+	r.isPastOrigin = r.isPastOrigin || r.origin.Size(seqnum.Value(r.progress.Received)) > MaxSize
 	return true
 }
 
@@ -191,6 +206,14 @@ func (r *Record) storeBytes(sequence seqnum.Value, data []byte) {
 	r.ranges = slices.Replace(r.ranges, first, last, added)
 }
 
+// Confirm takes the sequence number before which the client has all bytes.
+func (r *Record) Confirm(sequence seqnum.Value) {
+	if !r.hasConfirmed || r.confirmed.LessThan(sequence) {
+		r.confirmed, r.hasConfirmed = sequence, true
+	}
+	r.DiscardBefore(sequence)
+}
+
 // DiscardBefore removes the guest's bytes before sequence.
 func (r *Record) DiscardBefore(sequence seqnum.Value) {
 	if sequence.LessThanEq(r.start) {
@@ -223,13 +246,23 @@ func (r *Record) FindBytes(position seqnum.Value) (size int, hasFin, isCovered b
 		}
 	}
 	hasFin = r.hasFin && r.finSequence == end
+	if r.hasPositionLimit && r.positionLimit.LessThan(position) {
+		return 0, false, false
+	}
+	if r.hasPositionLimit && r.positionLimit.LessThanEq(end) {
+		end, hasFin = r.positionLimit, false
+	}
 	return int(position.Size(end)), hasFin, hasFin || seqnum.Value(r.progress.Received).LessThanEq(end)
 }
 
 // ReadBytes returns a copy of up to limit bytes that FindBytes has at position.
 func (r *Record) ReadBytes(position seqnum.Value, limit int) []byte {
 	size, _, _ := r.FindBytes(position)
-	data := make([]byte, min(size, limit))
+	return r.copyBytes(position, min(size, limit))
+}
+
+func (r *Record) copyBytes(position seqnum.Value, size int) []byte {
+	data := make([]byte, size)
 	if len(data) > 0 {
 		r.queue.CopyTo(data, int(r.start.Size(position)))
 	}

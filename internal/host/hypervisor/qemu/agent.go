@@ -30,6 +30,15 @@ import (
 // TableEvent reads or changes the agent's table, under the agent's lock.
 type TableEvent func(table *placement.Table, now time.Time) error
 
+// Guest is what a follower knows about the guest that it connects.
+type Guest struct {
+	Connections conntrack.Table
+	// Process identifies the QEMU process.
+	Process string
+	// Source is zero, unless the guest has arrived from that host and no agent has connected it since.
+	Source model.Host
+}
+
 // Agent is the host agent, as far as a follower uses it.
 type Agent interface {
 	Host() model.Host
@@ -38,9 +47,11 @@ type Agent interface {
 	// PrepareVM applies an offer, and returns its connections.
 	PrepareVM(offer []byte) (conntrack.Table, error)
 	// ConnectVM applies an event that makes the VM run here. A VM that is connected already keeps its port and connections.
-	ConnectVM(eventName string, vm *ovgatev1.VMIdentity, port tap.Config, connections conntrack.Table, event TableEvent) error
+	ConnectVM(eventName string, vm *ovgatev1.VMIdentity, port tap.Config, guest Guest, event TableEvent) error
 	// PauseVM disconnects the VM, forwards its packets to destination, and returns its connections.
 	PauseVM(id model.VMID, destination model.Host) (conntrack.Table, error)
+	// KeepReplays precedes ReleaseVM. It disconnects the guest, and keeps its replay records for the host destination.
+	KeepReplays(id model.VMID, destination string)
 	// ReleaseVM ends the VM's stay without an announcement.
 	ReleaseVM(id model.VMID) error
 	// FindLocation returns the newest location that the gateways and the directory have.

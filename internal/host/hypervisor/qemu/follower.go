@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/host/datapath/conntrack"
 	"github.com/ovgate/ovgate/internal/host/datapath/tap"
@@ -204,7 +206,7 @@ func (f *Follower) activateLocked(trigger string) error {
 	}
 	mac, _ := net.ParseMAC(f.record.Process.Mac) // A domain without an interface has none.
 	port := tap.Config{File: f.link.File, Setup: f.link.Setup, MAC: mac, IsRedirected: true, ReachesGuest: f.holdsDevices, AllowsBypass: f.newBypassCheckLocked()}
-	if err := f.agent.ConnectVM("activate_"+trigger, f.record.Vm, port, f.connections, func(table *placement.Table, now time.Time) error {
+	if err := f.agent.ConnectVM("activate_"+trigger, f.record.Vm, port, f.describeGuestLocked(), func(table *placement.Table, now time.Time) error {
 		table.SetWithdrawnEpoch(f.ID, model.Epoch(f.record.WithdrawnEpoch))
 		// No migration leads to epoch 1, so only the attach command stands behind it.
 		if entry.Role == placement.RoleRunning || epoch == 1 {
@@ -222,6 +224,14 @@ func (f *Follower) activateLocked(trigger string) error {
 	f.stopWatchingLocked()
 	f.set.Logger.Info("QEMU guest runs", "vm", f.ID, "epoch", epoch, "trigger", trigger)
 	return nil
+}
+
+func (f *Follower) describeGuestLocked() Guest {
+	guest := Guest{Connections: f.connections, Process: fmt.Sprint(f.record.Process.Pid, " ", f.record.ProcessStart)}
+	if offer := new(ovgatev1.Transfer); !f.mayHaveRun && proto.Unmarshal(f.record.ReceivedOffer, offer) == nil {
+		guest.Source = wire.DecodeHost(offer.Source)
+	}
+	return guest
 }
 
 // resumeLocked announces that the guest runs here.
@@ -274,6 +284,16 @@ func (f *Follower) pauseLocked() (err error) {
 	f.agent.SendConnections(f.ID, wire.DecodeHost(f.record.Destination), f.connections.Encode())
 	f.set.Logger.Info("QEMU guest has stopped", "vm", f.ID, "epoch", entry.Location.Epoch+1, "destination", f.record.Destination.Name)
 	return f.watchFramesLocked()
+}
+
+// HandleArrival takes the word of the host destination that the guest has run there at epoch, and so has stopped here.
+func (f *Follower) HandleArrival(destination string, epoch model.Epoch) {
+	f.applyChange(func() error {
+		if f.record.Destination.GetName() != destination || epoch < model.Epoch(f.record.ReservedEpoch) {
+			return nil
+		}
+		return f.pauseLocked()
+	})
 }
 
 func (f *Follower) stopWatchingLocked() {
@@ -329,6 +349,7 @@ func (f *Follower) release() error {
 	f.stop()
 	f.finalConnections = f.encodeConnectionsLocked()
 	if f.record.Destination != nil {
+		f.agent.KeepReplays(f.ID, f.record.Destination.Name)
 		// There are connections only if the agent has missed the guest's stop.
 		f.agent.SendConnections(f.ID, wire.DecodeHost(f.record.Destination), f.agent.EncodeConnections(f.ID))
 	}
