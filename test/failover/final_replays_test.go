@@ -1,7 +1,9 @@
 package failover
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -26,10 +28,19 @@ func (fleet failoverFleet) stopAgent(signal syscall.Signal) {
 
 // openUnreadDownloads returns sessions whose clients lack more of the guest's bytes than a handoff carries.
 func (fleet failoverFleet) openUnreadDownloads() (sessions []*duplex.Session) {
-	const sessionCount = 6
+	const sessionCount = 7
 	for range sessionCount {
 		session := fleet.openSession("gateway-0")[0]
-		requireSuccess(fleet.t, session.EnterState(duplex.Blocked))
+		// The gateway's window for the guest grows during this download.
+		const size = 16 << 20
+		deadline, written := time.Now().Add(2*harness.IOTimeout), make(chan error, 1)
+		requireSuccess(fleet.t, errors.Join(session.Guest.SetDeadline(deadline), session.Client.SetDeadline(deadline)))
+		go func() {
+			_, err := session.Guest.Write(make([]byte, size))
+			written <- err
+		}()
+		_, err := io.CopyN(io.Discard, session.Client, size)
+		requireSuccess(fleet.t, errors.Join(err, <-written, session.EnterState(duplex.Blocked)))
 		sessions = append(sessions, session)
 	}
 	return sessions

@@ -8,10 +8,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 	"github.com/ovgate/ovgate/test/duplex"
 	"github.com/ovgate/ovgate/test/harness"
 )
@@ -52,6 +54,25 @@ func TestClosedSessionDeliversItsUploadAfterAFailover(t *testing.T) {
 	}
 }
 
+// startPause returns once a migration has paused the guest.
+func (fleet failoverFleet) startPause(duration time.Duration) (waitForResume func()) {
+	var migration sync.WaitGroup
+	fleet.t.Cleanup(migration.Wait)
+	migration.Go(func() {
+		if _, err := fleet.Migrate(fleet.Guest.Name, duration); err != nil {
+			fleet.t.Error(err)
+		}
+	})
+	harness.WaitUntil(fleet.t, harness.IOTimeout, func() error {
+		type row struct{ Name, State string }
+		if rows := harness.DecodeRows[row](fleet.t, fleet.RunOvgate("vm", "list", "--output", "json")); !slices.Contains(rows, row{fleet.Guest.Name, "paused"}) {
+			return fmt.Errorf("the VMs are %v, expected a paused one", rows)
+		}
+		return nil
+	})
+	return migration.Wait
+}
+
 // The agent has granted nothing to the successor, so its fence names the first gateway, which is alive.
 func TestFailoverAfterATransferDuringAPause(t *testing.T) {
 	t.Parallel()
@@ -61,20 +82,8 @@ func TestFailoverAfterATransferDuringAPause(t *testing.T) {
 			fleet := startFleet(t, 3)
 			fleet.RunOvgate("gateway", "drain", "gateway-2")
 			sessions := fleet.openSession("gateway-0")
-			var migration sync.WaitGroup
-			defer migration.Wait()
-			migration.Go(func() {
-				if _, err := fleet.Migrate(fleet.Guest.Name, 7*time.Second); err != nil {
-					t.Error(err)
-				}
-			})
-			harness.WaitUntil(t, harness.IOTimeout, func() error {
-				type row struct{ Name, State string }
-				if rows := harness.DecodeRows[row](t, fleet.RunOvgate("vm", "list", "--output", "json")); !slices.Contains(rows, row{fleet.Guest.Name, "paused"}) {
-					return fmt.Errorf("the VMs are %v, expected a paused one", rows)
-				}
-				return nil
-			})
+			waitForResume := fleet.startPause(7 * time.Second)
+			defer waitForResume()
 			fleet.RunOvgate("gateway", "drain", "gateway-0", "--transfer")
 			harness.WaitUntil(t, harness.IOTimeout, func() error {
 				if gateway := sessions[0].Client.Info().Gateway; gateway != "gateway-1" {
@@ -84,9 +93,74 @@ func TestFailoverAfterATransferDuringAPause(t *testing.T) {
 			})
 			fleet.RunSim("node", "kill", "gateway-1")
 			fleet.RunOvgate("gateway", "undrain", successor)
-			migration.Wait()
+			waitForResume()
 			fleet.requireFailover(sessions, "gateway-1")
 			duplex.RequireClose(t, sessions...)
 		})
 	}
+}
+
+// finishAtGuest ends both streams with a reply that the client has yet to take from its gateway, and closes the guest's socket.
+func (fleet failoverFleet) finishAtGuest() (session *duplex.Session, reply []byte) {
+	session = fleet.openSession("gateway-0")[0]
+	requireSuccess(fleet.t, session.EnterState(duplex.HalfClosed))
+	reply = make([]byte, frame.InitialCredit+1000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(reply)
+	_, err := session.Guest.Write(reply)
+	requireSuccess(fleet.t, errors.Join(err, session.Guest.Close()))
+	harness.WaitUntil(fleet.t, harness.IOTimeout, func() error {
+		if sockets := fleet.RunSim("vm", "exec", fleet.Guest.Name, "--", "ss", "-Htn", "state", "connected", "exclude", "time-wait"); strings.Contains(sockets, session.Client.Info().IngressEndpoint) {
+			return fmt.Errorf("the guest still has the connection:\n%s", sockets)
+		}
+		return nil
+	})
+	return session, reply
+}
+
+func (fleet failoverFleet) waitForGateway(session *duplex.Session, expected string) {
+	harness.WaitUntil(fleet.t, 2*harness.IOTimeout, func() error {
+		requireSuccess(fleet.t, session.Client.Err())
+		if gateway := session.Client.Info().Gateway; gateway != expected {
+			return fmt.Errorf("the session is on %s, expected %s", gateway, expected)
+		}
+		return nil
+	})
+}
+
+func requireReply(t *testing.T, session *duplex.Session, reply []byte) {
+	requireSuccess(t, session.Client.SetDeadline(time.Now().Add(harness.IOTimeout)))
+	if received, err := io.ReadAll(session.Client); err != nil || !bytes.Equal(received, reply) {
+		t.Errorf("the client has %d bytes and the error %v, expected the guest's %d", len(received), err, len(reply))
+	}
+}
+
+// The guest answers the first successor's repeated FIN with a RST.
+func TestSessionOfAClosedGuestFailsOverTwice(t *testing.T) {
+	t.Parallel()
+	fleet := startFleet(t, 2)
+	session, reply := fleet.finishAtGuest()
+	fleet.RunSim("node", "kill", "gateway-0")
+	fleet.waitForGateway(session, "gateway-1")
+	fleet.RunSim("node", "start", "gateway-0")
+	fleet.RunSim("node", "kill", "gateway-1")
+	fleet.waitForGateway(session, "gateway-0")
+	requireReply(t, session, reply)
+}
+
+// No claim and no packet tells the agent of the successor, and the first gateway is alive.
+func TestSessionOfAClosedGuestFailsOverAfterATransferDuringAPause(t *testing.T) {
+	t.Parallel()
+	fleet := startFleet(t, 3)
+	fleet.RunOvgate("gateway", "drain", "gateway-2")
+	session, reply := fleet.finishAtGuest()
+	waitForResume := fleet.startPause(4 * time.Second)
+	defer waitForResume()
+	fleet.RunOvgate("gateway", "drain", "gateway-0", "--transfer")
+	fleet.waitForGateway(session, "gateway-1")
+	waitForResume()
+	time.Sleep(3 * frame.HeartbeatInterval) // The successor repeats its notice with each heartbeat.
+	fleet.RunOvgate("gateway", "undrain", "gateway-2")
+	fleet.RunSim("node", "kill", "gateway-1")
+	fleet.waitForGateway(session, "gateway-2")
+	requireReply(t, session, reply)
 }

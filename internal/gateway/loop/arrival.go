@@ -171,7 +171,7 @@ func (s *relay) continueStoredSession() {
 		}
 	} else {
 		s.RecordSummary() // A session that has its result does not call it again.
-		s.sendReplayNotice(false)
+		s.announceAdoption()
 	}
 	loop.config.Attachments.removeStored(s, s.machine.CanReattach())
 	result := TransferAdopted

@@ -16,6 +16,9 @@ import (
 // maxUnmarkedSize is the number of confirmed bytes that an agent may keep until the connection's next packet.
 const maxUnmarkedSize = 16 << 10
 
+// replayNoticeCount is the number of times that a successor without a guest leg tells the running VM's agent of its adoption.
+const replayNoticeCount = 4
+
 var errStopped = errors.New("the event loop has stopped")
 
 // FailoverFleet is the part of Fleet that only sessions with failover use.
@@ -35,6 +38,8 @@ type protection struct {
 	ticketKeyPair *tls.Certificate
 	// markedOffset is the session's replay offset in the last packet to the guest.
 	markedOffset frame.Offset
+	// remainingNoticeCount is the number of further calls of repeatReplayNotice that send one.
+	remainingNoticeCount uint8
 }
 
 // protectSession makes the VM's agent keep what a successor would need. The leg's initial sequence number must be final.
@@ -116,6 +121,23 @@ func (s *relay) sendReplayNotice(hasEnded bool) {
 	notice := &ovgatev1.ReplayNotice{Connection: wire.EncodeConnectionKey(key.ConnectionKey), SessionId: uint64(key.Session), Term: uint32(term), HasEnded: hasEnded}
 	all.SendToHost(all.RefreshLocation(s.holding.target.Location).Host.Name,
 		&ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_SessionClaims{SessionClaims: &ovgatev1.SessionClaims{VmId: key.VM[:], ReplayNotice: notice}}})
+}
+
+// announceAdoption follows the adoption of a session without a guest leg.
+func (s *relay) announceAdoption() {
+	s.holding.protection.remainingNoticeCount = replayNoticeCount
+	s.repeatReplayNotice()
+}
+
+// repeatReplayNotice follows each heartbeat. A notice has no acknowledgment, and the host of a paused VM drops it.
+func (s *relay) repeatReplayNotice() {
+	if !s.mayFailOver() || s.holding.protection.remainingNoticeCount == 0 {
+		return
+	}
+	if s.loop.transfers.RefreshLocation(s.holding.target.Location).State == model.StateRunning {
+		s.holding.protection.remainingNoticeCount--
+		s.sendReplayNotice(false)
+	}
 }
 
 // addProgress completes the claims of the protected legs, and reports whether there are any.

@@ -226,7 +226,9 @@ func (table *Table) TrackOutbound(key Key, flags header.TCPFlags) (incarnation m
 		next.flags |= flagDisowned
 		next.idleCount, next.resetCount = 0, 0
 	}
-	if flags.Contains(header.TCPFlagRst) && !isDead {
+	// A successor repeats the FIN, which a guest that has closed in order answers without the ACK flag. The client may still lack bytes.
+	keepsReplay := previous.flags&flagsClosed == flagsClosed && !flags.Contains(header.TCPFlagAck) && table.HasReplay(key)
+	if flags.Contains(header.TCPFlagRst) && !isDead && !keepsReplay {
 		delete(table.entries, key)
 	} else if next != previous {
 		table.entries[key] = next
