@@ -49,14 +49,17 @@ func newUnverifiedPool(brokers []string, options Options) (*brokerPool, error) {
 	return newBrokerPool(brokers, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true}, options)
 }
 
-// fetchSuccessor returns a verifier for the cluster's current CAs, or nil unless control nodes that
-// the Client does not know as removed have signed each replacement since Config.CA.
-func (client *Client) fetchSuccessor(ctx context.Context) *pki.Verifier {
-	var addresses []string
+func (client *Client) listBrokerAddresses() (addresses []string) {
 	for _, broker := range client.brokers.brokers {
 		addresses = append(addresses, broker.address)
 	}
-	pool, err := newUnverifiedPool(addresses, client.options)
+	return addresses
+}
+
+// fetchSuccessor returns a verifier for the cluster's current CAs, or nil unless control nodes that
+// the Client does not know as removed have signed each replacement since Config.CA.
+func (client *Client) fetchSuccessor(ctx context.Context) *pki.Verifier {
+	pool, err := newUnverifiedPool(client.listBrokerAddresses(), client.options)
 	if err != nil {
 		return nil
 	}

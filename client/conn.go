@@ -68,6 +68,7 @@ type Conn struct {
 	reattachment reattachment
 	// failover is nil unless Options.Failover is set.
 	failover *failover
+	removals removalKnowledge
 
 	isOpened, canReattach bool
 	isWriteClosed         bool // by CloseWrite or Close

@@ -130,6 +130,7 @@ type fakeBroker struct {
 	tickets         *ovgatev1.IssueTicketsResponse
 	refusal         atomic.Pointer[connect.Error]
 	verdict         atomic.Pointer[ovgatev1.Signed]
+	revocation      atomic.Pointer[ovgatev1.Revocation]
 	rotations       []*ovgatev1.Signed
 	authorityCount  atomic.Int32
 	connectionCount atomic.Int32
@@ -169,8 +170,12 @@ func (broker *fakeBroker) IssueTickets(context.Context, *ovgatev1.IssueTicketsRe
 	return broker.tickets, nil
 }
 
-func (broker *fakeBroker) GetVerdict(context.Context, *ovgatev1.GetVerdictRequest) (*ovgatev1.GetVerdictResponse, error) {
-	return &ovgatev1.GetVerdictResponse{Verdict: broker.verdict.Load()}, nil
+func (broker *fakeBroker) GetVerdict(_ context.Context, request *ovgatev1.GetVerdictRequest) (*ovgatev1.GetVerdictResponse, error) {
+	response := &ovgatev1.GetVerdictResponse{Verdict: broker.verdict.Load()}
+	if revocation := broker.revocation.Load(); revocation != nil && request.NeedsRevocations {
+		response.Revocations = append(response.Revocations, revocation)
+	}
+	return response, nil
 }
 
 func (broker *fakeBroker) GetAuthority(context.Context, *ovgatev1.GetAuthorityRequest) (*ovgatev1.GetAuthorityResponse, error) {

@@ -230,6 +230,9 @@ func (conn *Conn) verifyHolder(ctx context.Context, expected *holder, state tls.
 	if name := pki.GetIdentity(state.PeerCertificates[0]).Name; expected.name != "" && name != expected.name {
 		return fmt.Errorf("the certificate names gateway %q, expected %q", name, expected.name)
 	}
+	if expected.name == "" {
+		return conn.verifyNotRemoved(ctx, state)
+	}
 	return nil
 }
 

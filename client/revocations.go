@@ -1,9 +1,12 @@
 package client
 
 import (
+	"context"
 	"crypto/sha256"
+	"crypto/tls"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
@@ -32,4 +35,102 @@ func (client *Client) applyRevocations(revocations []*ovgatev1.Revocation) {
 	if err := client.verifier.SaveRevocations(client.getRevocationPath()); err != nil {
 		client.options.Logger.Warn("later processes will not know the removed nodes", "error", err)
 	}
+}
+
+// maxRemovalDelay is the longest time without input for which a session takes its holder's word that no node has been removed.
+// It exceeds the interval between an idle session's frames by the time of a verdict and a failover.
+const maxRemovalDelay = 70 * time.Second
+
+// readClockWithSuspension is readClock, but includes the machine's sleep, which only the wall clock counts on every system.
+func readClockWithSuspension() time.Duration {
+	return max(readClock(), time.Now().Round(0).Sub(clockOrigin))
+}
+
+// removalKnowledge is what a session's holders have said about removed nodes. The session's mutex guards it.
+// All times here are values of readClockWithSuspension.
+type removalKnowledge struct {
+	// inputAt is 0, or the time of the last authenticated input. Before resumedAt, there was none for over maxRemovalDelay.
+	inputAt, resumedAt time.Duration
+	// announcedUnix is the last Witnesses.LatestRevocationUnix, which has had that value since announcedAt.
+	announcedUnix int64
+	announcedAt   time.Duration
+}
+
+// recordInput keeps a gap in mind, because the input after it may be old, and the announcement may be withheld.
+func (known *removalKnowledge) recordInput(now time.Duration) {
+	if known.inputAt != 0 && now-known.inputAt > maxRemovalDelay {
+		known.resumedAt = now
+	}
+	known.inputAt = now
+}
+
+func (known *removalKnowledge) recordAnnouncement(latestUnix int64, now time.Duration) {
+	if latestUnix != known.announcedUnix {
+		known.announcedUnix, known.announcedAt = latestUnix, now
+	}
+}
+
+// getRequiredTime returns 0 if the session's holders have told it of every removal, given the client's latest revocation.
+// Otherwise only a broker's answer from after the result has them all.
+func (known removalKnowledge) getRequiredTime(latestUnix int64, now time.Duration) (requiredAt time.Duration) {
+	if known.recordInput(now); known.resumedAt != 0 {
+		requiredAt = known.resumedAt - maxRemovalDelay
+	}
+	if known.announcedUnix > latestUnix {
+		requiredAt = max(requiredAt, known.announcedAt)
+	}
+	return requiredAt
+}
+
+// removalCheck lets the sessions of a Client share one request for the revocations.
+type removalCheck struct {
+	// turn has one element while a session uses requestedAt, which is the start of the last successful request.
+	turn        chan struct{}
+	requestedAt time.Duration
+}
+
+// verifyNotRemoved takes the verified handshake of a gateway that neither a broker nor a holder has named. Anyone on
+// the client's path can propose such a gateway, and the certificate of a removed one stays valid.
+func (conn *Conn) verifyNotRemoved(ctx context.Context, state tls.ConnectionState) error {
+	client, check := conn.client, conn.client.removals
+	conn.mutex.Lock()
+	requiredAt := conn.removals.getRequiredTime(client.getLatestRevocation(), readClockWithSuspension())
+	conn.mutex.Unlock()
+	if requiredAt == 0 {
+		return nil
+	}
+	select {
+	case check.turn <- struct{}{}:
+		defer func() { <-check.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if startedAt := readClockWithSuspension(); check.requestedAt < requiredAt {
+		// The answer serves the next attempt if this one ends first.
+		if err := client.fetchRevocations(context.WithoutCancel(ctx), state); err != nil {
+			return fmt.Errorf("ask a broker whether the gateway has been removed: %w", err)
+		}
+		check.requestedAt = startedAt
+	}
+	return client.verifier.CheckRevocation(state.PeerCertificates[0])
+}
+
+// fetchRevocations needs no token and no quorum. gateway has the replacements of the CA, if there are any.
+func (client *Client) fetchRevocations(ctx context.Context, gateway tls.ConnectionState) (err error) {
+	pool := client.brokers
+	if successor := client.decodeStapledSuccessor(gateway); successor != nil {
+		if pool, err = newBrokerPool(client.listBrokerAddresses(), successor.NewClientTLS(ovgatev1.Role_ROLE_CONTROL), client.options); err != nil {
+			return err
+		}
+		defer pool.transport.CloseIdleConnections()
+	}
+	anonymous := credential{serverName: client.credential.serverName}
+	response, _, failure := callBrokers(ctx, pool, anonymous, func(ctx context.Context) (*ovgatev1.GetVerdictResponse, error) {
+		return pool.service.GetVerdict(ctx, &ovgatev1.GetVerdictRequest{NeedsRevocations: true})
+	})
+	if failure != nil {
+		return failure
+	}
+	client.applyRevocations(response.Revocations)
+	return nil
 }

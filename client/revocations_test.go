@@ -1,9 +1,13 @@
 package client
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"testing"
+	"time"
+
+	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
@@ -31,4 +35,64 @@ func TestRemovedGatewayNeitherServesNorResets(t *testing.T) {
 		witness.verdict.Store(signVerdict(t, cluster.control, testIncarnation))
 		receive(t, conn.Done())
 	})
+}
+
+// The second gateway is the only one that offers to continue the session.
+func TestUnnamedGatewayGetsTheSessionOnlyIfNotRemoved(t *testing.T) {
+	for _, isFailover := range []bool{false, true} {
+		for name, test := range map[string]struct {
+			isAnnounced, hasGap, isBrokerDown bool
+			removed                           string
+			isTrusted                         bool
+		}{
+			"no_removal":               {isBrokerDown: true, isTrusted: true},
+			"removed":                  {isAnnounced: true, removed: "gateway-1"},
+			"removed_in_a_gap":         {hasGap: true, removed: "gateway-1"},
+			"another_removed":          {isAnnounced: true, removed: "gateway-9", isTrusted: true},
+			"another_removed_in_a_gap": {hasGap: true, removed: "gateway-9", isTrusted: true},
+			"unknown_removal":          {isAnnounced: true, isBrokerDown: true},
+		} {
+			runSubtestInBubble(t, fmt.Sprint(name, "_failover_", isFailover), func(t *testing.T) {
+				fleet := newFakeFleetWithOptions(t, 2, Options{Failover: isFailover})
+				offered := fleet.gateways[1]
+				witnesses := &ovgatev1.Witnesses{Endpoints: []string{offered.getEndpoint()}, GatewayCount: 1}
+				fleet.broker.revocation.Store(&ovgatev1.Revocation{Name: test.removed, IssuedBeforeUnix: math.MaxInt64})
+				if test.isBrokerDown {
+					fleet.broker.refusal.Store(newRefusal(connect.CodeUnavailable, "starting"))
+				}
+				if test.isAnnounced {
+					witnesses.LatestRevocationUnix = math.MaxInt64
+				}
+				if test.hasGap {
+					offered.isDown.Store(true)
+					fleet.gateways[0].isDown.Store(true)
+					time.Sleep(2 * maxRemovalDelay)
+					offered.isDown.Store(false)
+				}
+				if isFailover {
+					fleet.leg.sendMessage(frame.TypeFailoverTicket, &ovgatev1.Signed{})
+				} else {
+					offered.trace.Store(frame.TraceHeld)
+				}
+				fleet.leg.sendMessage(frame.TypeWitnesses, witnesses)
+				fleet.gateways[0].requireDownload(fleet.leg)
+				fleet.gateways[0].issueVerdict(!isFailover)
+				fleet.leg.reset()
+				if test.isTrusted {
+					offered.acceptAttach()
+					return
+				}
+				for timeout := time.After(time.Minute); ; {
+					select {
+					case leg := <-offered.legs:
+						if received, err := leg.readFrame(); err == nil {
+							t.Fatalf("the gateway has received a frame of type %d, expected none", received.Type)
+						}
+					case <-timeout:
+						return
+					}
+				}
+			})
+		}
+	}
 }

@@ -41,6 +41,27 @@ func TestDeletedTokenPreventsFailover(t *testing.T) {
 	fleet.requireFailover(kept, "gateway-0")
 }
 
+// The client learns the removal's time from its holder, and the removed gateway's name only from a broker.
+func TestFailoverLearnsOfARemovalFirst(t *testing.T) {
+	t.Parallel()
+	fleet, stateDirectory := startFleet(t, 3), t.TempDir()
+	fleet.Dialer = fleet.NewClient(client.Options{Failover: true, StateDirectory: stateDirectory})
+	sessions := fleet.openSession("gateway-0")
+	fleet.RunSim("node", "kill", "gateway-2")
+	fleet.RunOvgate("node", "remove", "gateway-2", "--force")
+	time.Sleep(3 * time.Second) // The holder's next list of witnesses follows within a second.
+	duplex.RequireExchange(t, sessions...)
+	fleet.RunSim("node", "kill", "gateway-0")
+	fleet.requireFailover(sessions, "gateway-0")
+	paths, _ := filepath.Glob(filepath.Join(stateDirectory, "revocations-*.json"))
+	if len(paths) != 1 {
+		t.Fatalf("the client has the revocation files %q, expected one", paths)
+	}
+	if saved, err := os.ReadFile(paths[0]); !strings.Contains(string(saved), "gateway-2") {
+		t.Errorf("the client's revocations are %q, expected that of gateway-2: %v", saved, err)
+	}
+}
+
 // The holder has acknowledged the guest's bytes, which the successor of a killed agent lacks.
 func TestLostRecordEndsTheSessionWithoutEOF(t *testing.T) {
 	t.Parallel()

@@ -461,10 +461,11 @@ func (x *Offer) GetWitnesses() []string {
 }
 
 type GetVerdictRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation      uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	NeedsRevocations bool                   `protobuf:"varint,2,opt,name=needs_revocations,json=needsRevocations,proto3" json:"needs_revocations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetVerdictRequest) Reset() {
@@ -504,10 +505,19 @@ func (x *GetVerdictRequest) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *GetVerdictRequest) GetNeedsRevocations() bool {
+	if x != nil {
+		return x.NeedsRevocations
+	}
+	return false
+}
+
 type GetVerdictResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the broker knows no verdict.
-	Verdict       *Signed `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Verdict *Signed `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// As in IssueTicketsResponse, if the request asks for them.
+	Revocations   []*Revocation `protobuf:"bytes,2,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +555,13 @@ func (*GetVerdictResponse) Descriptor() ([]byte, []int) {
 func (x *GetVerdictResponse) GetVerdict() *Signed {
 	if x != nil {
 		return x.Verdict
+	}
+	return nil
+}
+
+func (x *GetVerdictResponse) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
 	}
 	return nil
 }
@@ -737,11 +754,13 @@ const file_ovgate_v1_broker_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bendpoint\x18\x03 \x01(\tR\bendpoint\x12)\n" +
 	"\x06ticket\x18\x04 \x01(\v2\x11.ovgate.v1.SignedR\x06ticket\x12\x1c\n" +
-	"\twitnesses\x18\x05 \x03(\tR\twitnesses\"5\n" +
+	"\twitnesses\x18\x05 \x03(\tR\twitnesses\"b\n" +
 	"\x11GetVerdictRequest\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"A\n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12+\n" +
+	"\x11needs_revocations\x18\x02 \x01(\bR\x10needsRevocations\"z\n" +
 	"\x12GetVerdictResponse\x12+\n" +
-	"\averdict\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\averdict\"4\n" +
+	"\averdict\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\averdict\x127\n" +
+	"\vrevocations\x18\x02 \x03(\v2\x15.ovgate.v1.RevocationR\vrevocations\"4\n" +
 	"\x13GetAuthorityRequest\x12\x1d\n" +
 	"\n" +
 	"token_hint\x18\x01 \x01(\tR\ttokenHint\"t\n" +
@@ -795,20 +814,21 @@ var file_ovgate_v1_broker_proto_depIdxs = []int32{
 	1,  // 5: ovgate.v1.StoredFallback.tickets:type_name -> ovgate.v1.IssueTicketsResponse
 	12, // 6: ovgate.v1.Offer.ticket:type_name -> ovgate.v1.Signed
 	12, // 7: ovgate.v1.GetVerdictResponse.verdict:type_name -> ovgate.v1.Signed
-	12, // 8: ovgate.v1.GetAuthorityResponse.rotations:type_name -> ovgate.v1.Signed
-	0,  // 9: ovgate.v1.BrokerService.IssueTickets:input_type -> ovgate.v1.IssueTicketsRequest
-	2,  // 10: ovgate.v1.BrokerService.WaitForHost:input_type -> ovgate.v1.WaitForHostRequest
-	6,  // 11: ovgate.v1.BrokerService.GetVerdict:input_type -> ovgate.v1.GetVerdictRequest
-	8,  // 12: ovgate.v1.BrokerService.GetAuthority:input_type -> ovgate.v1.GetAuthorityRequest
-	1,  // 13: ovgate.v1.BrokerService.IssueTickets:output_type -> ovgate.v1.IssueTicketsResponse
-	3,  // 14: ovgate.v1.BrokerService.WaitForHost:output_type -> ovgate.v1.WaitForHostResponse
-	7,  // 15: ovgate.v1.BrokerService.GetVerdict:output_type -> ovgate.v1.GetVerdictResponse
-	9,  // 16: ovgate.v1.BrokerService.GetAuthority:output_type -> ovgate.v1.GetAuthorityResponse
-	13, // [13:17] is the sub-list for method output_type
-	9,  // [9:13] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 8: ovgate.v1.GetVerdictResponse.revocations:type_name -> ovgate.v1.Revocation
+	12, // 9: ovgate.v1.GetAuthorityResponse.rotations:type_name -> ovgate.v1.Signed
+	0,  // 10: ovgate.v1.BrokerService.IssueTickets:input_type -> ovgate.v1.IssueTicketsRequest
+	2,  // 11: ovgate.v1.BrokerService.WaitForHost:input_type -> ovgate.v1.WaitForHostRequest
+	6,  // 12: ovgate.v1.BrokerService.GetVerdict:input_type -> ovgate.v1.GetVerdictRequest
+	8,  // 13: ovgate.v1.BrokerService.GetAuthority:input_type -> ovgate.v1.GetAuthorityRequest
+	1,  // 14: ovgate.v1.BrokerService.IssueTickets:output_type -> ovgate.v1.IssueTicketsResponse
+	3,  // 15: ovgate.v1.BrokerService.WaitForHost:output_type -> ovgate.v1.WaitForHostResponse
+	7,  // 16: ovgate.v1.BrokerService.GetVerdict:output_type -> ovgate.v1.GetVerdictResponse
+	9,  // 17: ovgate.v1.BrokerService.GetAuthority:output_type -> ovgate.v1.GetAuthorityResponse
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_broker_proto_init() }

@@ -274,7 +274,16 @@ func (denied *refusal) encode() error {
 // GetVerdict implements BrokerService. It needs neither a token nor the store: verdicts are
 // signed, and the UDP port gives them to anyone who knows the incarnation.
 func (broker *Broker) GetVerdict(_ context.Context, request *ovgatev1.GetVerdictRequest) (*ovgatev1.GetVerdictResponse, error) {
-	return &ovgatev1.GetVerdictResponse{Verdict: broker.config.GetVerdict(model.IncarnationID(request.Incarnation))}, nil
+	response, hasState := &ovgatev1.GetVerdictResponse{Verdict: broker.config.GetVerdict(model.IncarnationID(request.Incarnation))}, true
+	if request.NeedsRevocations {
+		broker.config.Directory.Read(func(state *directory.State) {
+			response.Revocations, hasState = state.ListServerRevocations(), len(state.ListBrokers()) > 0
+		})
+	}
+	if !hasState {
+		return nil, newUnavailable("the control node has not read the store since its start").encode()
+	}
+	return response, nil
 }
 
 // GetAuthority implements BrokerService.
