@@ -13,8 +13,8 @@ import (
 )
 
 // startFailoverFleet returns a fleet whose session has a failover ticket, and a count of its session queries.
-func startFailoverFleet(t *testing.T) (*fakeFleet, *atomic.Int64) {
-	fleet, _ := startLateFleet(t, 4, 40*time.Millisecond, Options{Failover: true})
+func startFailoverFleet(t *testing.T, jitterPercent time.Duration) (*fakeFleet, *atomic.Int64) {
+	fleet, _ := startLateFleet(t, 4, 40*time.Millisecond, Options{Failover: true, getJitter: func(limit time.Duration) time.Duration { return limit * jitterPercent / 100 }})
 	witnesses, queryCount := &ovgatev1.Witnesses{GatewayCount: 3}, &atomic.Int64{}
 	for _, gateway := range fleet.gateways[1:] {
 		witnesses.Endpoints = append(witnesses.Endpoints, gateway.getEndpoint())
@@ -29,7 +29,7 @@ func startFailoverFleet(t *testing.T) (*fakeFleet, *atomic.Int64) {
 func TestFailedHandshakeOfAFailoverStartsNoSearchDuringCongestion(t *testing.T) {
 	for lag, expectsSearch := range map[time.Duration]bool{0: true, maxLatency: false} {
 		runSubtestInBubble(t, lag.String(), func(t *testing.T) {
-			fleet, queryCount := startFailoverFleet(t)
+			fleet, queryCount := startFailoverFleet(t, 0)
 			for _, gateway := range fleet.gateways {
 				gateway.listener.Close()
 			}
@@ -56,9 +56,26 @@ func TestFailedHandshakeOfAFailoverStartsNoSearchDuringCongestion(t *testing.T) 
 	}
 }
 
+func TestOnlyALongLagSpreadsFailovers(t *testing.T) {
+	for lag, isSpread := range map[time.Duration]bool{maxUnspreadLatency: false, maxLatency: true} {
+		runSubtestInBubble(t, lag.String(), func(t *testing.T) {
+			fleet, _ := startFailoverFleet(t, 99)
+			fleet.gateways[0].issueVerdict(false)
+			time.Sleep(silenceThreshold)
+			fleet.conn.monitor.recordLag(lag)
+			time.Sleep(2 * time.Second)
+			fleet.conn.mutex.Lock()
+			defer fleet.conn.mutex.Unlock()
+			if count := fleet.conn.failover.attempt.connectionCount; (count == 0) != isSpread {
+				t.Errorf("the failover has started %d connections, expected a delay: %t", count, isSpread)
+			}
+		})
+	}
+}
+
 func TestFailoverStartsNoSearchWhileAWitnessExpectsTheVerdict(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		fleet, queryCount := startFailoverFleet(t)
+		fleet, queryCount := startFailoverFleet(t, 0)
 		fleet.gateways[0].isDown.Store(true)
 		fleet.setWitnessSilence(time.Second)
 		if time.Sleep(silenceThreshold + searchInterval + time.Second); queryCount.Load() != 0 {

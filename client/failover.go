@@ -27,6 +27,12 @@ const (
 // maxWitnessConnectionCount leaves a failover half of its time for the gateways of a search, if every witness that it tries is silent.
 const maxWitnessConnectionCount = 3
 
+// A failover starts at a random time within spreadFactor times the latency or the process's lag beyond maxUnspreadLatency, so within 12 s.
+const (
+	maxUnspreadLatency = time.Second
+	spreadFactor       = 4
+)
+
 // failover is guarded by its session's mutex. All times are values of readClock.
 type failover struct {
 	// ticket is nil until the holder has sent one.
@@ -123,7 +129,7 @@ func (watch *watch) continueFailover(c *connection, silence *silence, now time.D
 	attempt := conn.failover.attempt
 	if attempt == nil {
 		attempt = &failoverAttempt{startedAt: now, successorIndex: int(rand.Int32()) / 2}
-		conn.failover.attempt, conn.reattachment.retryAt = attempt, 0
+		conn.failover.attempt, conn.reattachment.retryAt = attempt, now+conn.monitor.getStartDelay()
 		time.AfterFunc(silence.getOutageStart()+warningDelay-now, func() { conn.warnIfFailoverWaits(attempt) })
 	}
 	if attempt.hasFailed = now-attempt.startedAt >= model.FailoverTimeout; attempt.hasFailed {
@@ -144,6 +150,15 @@ func (watch *watch) continueFailover(c *connection, silence *silence, now time.D
 		c.startReattachment(successor)
 	}
 	return true
+}
+
+// getStartDelay spreads the failovers of clients that share a link or too few CPUs. Otherwise each step of a handshake
+// waits behind that of all others, for longer than the gateway does.
+func (monitor *monitor) getStartDelay() time.Duration {
+	if excess := monitor.getRetryTimeout()/2 - maxUnspreadLatency; excess > 0 {
+		return monitor.options.getJitter(spreadFactor * excess)
+	}
+	return 0
 }
 
 // getOutageStart returns the time at which the connection has ended, or else that of its last input.

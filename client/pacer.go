@@ -116,7 +116,7 @@ func (pacer *pacer) getTimeout() time.Duration {
 }
 
 // recordLag takes the time by which a timer was late. A process that is short of CPU time knows that before any answer
-// shows it. The lag makes the queries fewer and cheaper, but postpones no round, reattachment or reset.
+// shows it. The lag makes the queries fewer, extends handshakes and spreads failovers. It postpones no round, reattachment or reset.
 func (pacer *pacer) recordLag(lag time.Duration) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()

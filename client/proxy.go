@@ -45,7 +45,7 @@ func (options Options) getProxy(address string) (*url.URL, error) {
 
 // dialServer returns a connection on which the TLS handshake may start. waitForHandshakeTurn may be nil.
 func (options Options) dialServer(ctx context.Context, address string, waitForHandshakeTurn turnFunction) (net.Conn, error) {
-	dialCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	dialCtx, cancel := context.WithTimeout(ctx, attemptTimeout+options.pacer.getLag())
 	defer cancel()
 	start := readClock()
 	socket, err := options.dialTCP(dialCtx, address)
