@@ -65,7 +65,7 @@ func (r *guestTimerRepair) recordTransmission(view *repairView, in *incoming, is
 		r.hasIdentification = true
 	}
 	if len(in.payload) > 0 && !isCopy {
-		r.observeRequestedData(in, now)
+		r.observeRequestedData(in, isDuplicate, now)
 	}
 	// Without timestamps, only the arrival after the answer dates a transmission.
 	sentAt, isTimerDriven := now, isDuplicate && r.phase == repairAnswered

@@ -103,7 +103,7 @@ func (r *guestTimerRepair) handleRequestAnswer(view *repairView, in *incoming) {
 }
 
 // observeRequestedData takes each segment with data that the guest may have sent for a request or for the SACK.
-func (r *guestTimerRepair) observeRequestedData(in *incoming, now time.Duration) {
+func (r *guestTimerRepair) observeRequestedData(in *incoming, isDuplicate bool, now time.Duration) {
 	switch {
 	case r.phase == repairRequesting && r.guestUnacknowledged.LessThan(in.sequence):
 		r.requestedBlock = header.SACKBlock{Start: in.sequence, End: in.getPayloadEnd()}
@@ -114,6 +114,10 @@ func (r *guestTimerRepair) observeRequestedData(in *incoming, now time.Duration)
 		r.requestedBlock.End = in.getPayloadEnd()
 	case r.phase == repairResampling && r.hasAcknowledgedGap && in.sequence == r.gapStart:
 		r.awaitValidSample(now)
+	case r.phase == repairResampling && isDuplicate && in.sequence == r.guestUnacknowledged:
+		// A timeout has followed the requested segment, so no SACK for that makes RACK mark the gap as lost.
+		// The fallback's echo is current only now.
+		r.attemptCount, r.isDue, r.deadline = maxResamplingCount, true, 0
 	}
 }
 

@@ -127,3 +127,16 @@ func TestLostSmallWindowIsRepeatedWithoutAMeasurement(t *testing.T) {
 	s.sendSegment(64988, 0)
 	s.expectWindow("A 0+0 ack 64988", smallRepairWindow)
 }
+
+func TestTimeoutThatCrossesTheSACKEndsTheResampling(t *testing.T) {
+	s := startLossyPauseScript(t)
+	s.sendSegment(110, 500)
+	s.expectSampleDelay("")
+	s.expectWindow("A 0+0 ack 109 [110 610]", smallRepairWindow)
+	s.now += time.Millisecond
+	s.sendSegment(10, 100)
+	s.expectWindow("A 0+0 ack 610", smallRepairWindow)
+	if s.timestamps.recent != s.getGuestTimestamp() {
+		t.Errorf("the echo is %d, expected %d", s.timestamps.recent, s.getGuestTimestamp())
+	}
+}
