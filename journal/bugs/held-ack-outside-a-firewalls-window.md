@@ -33,3 +33,7 @@ Steps 2 to 4 also occur without a pause. Against a real kernel, we lowered the A
 - The stall of 20.9 s was a wait for the persist timer at the window of 32 bytes. The release crossed a migration, and the destination cleared its timestamp echo. The guest therefore kept a timeout of 2.5 s and three backoffs.
 
 **Tests.** `TestDataWaitsWhileTheHeldAckIsOutsideAFirewallsWindow` and `TestDataCarriesALoweredAckInsideAFirewallsWindow`.
+
+**Later: the resynchronization.** It ends that state whatever has caused it, and needs no guess. A segment that times out twice states the guest's SND.UNA and RCV.NXT. SND.UNA minus 1 is always within the firewall's bounds: it has passed the ACK for SND.UNA, and has tracked less than one window beyond it. So a bare ACK with that number at RCV.NXT is tracked, and the guest ignores it. The guest's answer to a probe is then valid, and shows the firewall its SND.NXT.
+
+`TestFirewallThatHasMissedADataPacketIsResynchronized` stages the state against a real kernel. It hung before, and continues after about 0.7 s. The cost is two packets for each repeated timeout of acknowledged data. The two recorded hangs still have no capture. A guest whose timer has backed off in a long pause that began in this state waits for two retransmissions (reasoned). The persist timer is in [series-of-pauses-on-a-long-route.md](series-of-pauses-on-a-long-route.md).
