@@ -45,16 +45,26 @@ func TestKnownFaultsOfGuestTimersStillShow(t *testing.T) {
 	group.Wait()
 }
 
-// The stall depends on BBR's bandwidth samples, which a busy machine changes for some of the guests.
 func TestKnownBugLossBeforeAPausePacesAGuestWithoutSACK(t *testing.T) {
+	c := lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: 5 * time.Second, disabledOptions: []string{"tcp_sack"}}
+	requireKnownStall(t, func(t *testing.T) time.Duration { return c.measureStall(c.startGuest(t)) })
+}
+
+// The gateway's delay is a part of the rate sample with which the repair ends.
+func TestKnownBugLateGatewayPacesAGuest(t *testing.T) {
+	c := pacingCase{algorithm: "bbr", segmentCount: 4, pause: 8 * time.Second, isQueueLost: true, smallSegmentDelay: 400 * time.Millisecond}
+	requireKnownStall(t, c.measureStall)
+}
+
+// requireKnownStall uses several guests, because a busy machine changes the bandwidth samples of some.
+func requireKnownStall(t *testing.T, measureStall func(*testing.T) time.Duration) {
 	t.Parallel()
 	testenv.RequireRoot(t)
-	c := lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: 5 * time.Second, disabledOptions: []string{"tcp_sack"}}
-	stalls := make([]time.Duration, 8)
+	stalls := make([]time.Duration, 6)
 	var group sync.WaitGroup
 	for index := range stalls {
 		group.Go(func() {
-			t.Run(strconv.Itoa(index), func(t *testing.T) { stalls[index] = c.measureStall(c.startGuest(t)) })
+			t.Run(strconv.Itoa(index), func(t *testing.T) { stalls[index] = measureStall(t) })
 		})
 	}
 	group.Wait()

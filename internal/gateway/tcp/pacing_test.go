@@ -98,6 +98,8 @@ type pacingCase struct {
 	secondPause time.Duration
 	// previousDelay is that of the path before the pause, which then also loses the last ACK.
 	previousDelay time.Duration
+	// smallSegmentDelay passes before the gateway reads each segment of the small window, as if it had no CPU.
+	smallSegmentDelay time.Duration
 	// isPauseUnknown and isQueueLate mean that the gateway learns of the pause, or gets the guest's queue, after the resume.
 	isPauseUnknown, isQueueLate bool
 	// isQueueLost means a cut. With hasHostCopy, the guest's last packet survives it, and the guest drops ICMP.
@@ -219,6 +221,13 @@ func (c pacingCase) measureStall(t *testing.T) time.Duration {
 		path.dropsICMP = true
 	} else if c.isQueueLost {
 		path.queue = nil
+	}
+	d.filter = func(direction int, data []byte) bool {
+		if direction != toGuest && c.smallSegmentDelay != 0 && hasPayload(data) && len(data) < mss/2 {
+			time.Sleep(c.smallSegmentDelay)
+			d.advanceClock()
+		}
+		return path.filterPacket(direction, data)
 	}
 	start := d.now
 	if c.isQueueLate {

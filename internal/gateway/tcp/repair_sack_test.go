@@ -48,7 +48,9 @@ func TestRequestedSegmentReplacesTheRateSample(t *testing.T) {
 	s.expectWindow("A 0+0 ack 1999 [2000 3000]", smallRepairWindow)
 	s.sendSegment(1999, 1)
 	s.expectSampleDelay("")
-	s.expectWindow("A 0+0 ack 3000", minOpenWindow)
+	s.expectWindow("A 0+0 ack 3000", testMSS)
+	s.sendSegment(3000, 1000)
+	s.expectWindow("A 0+0 ack 4000", minOpenWindow)
 }
 
 func TestSACKCoversEverySegmentThatARequestHasCaused(t *testing.T) {
@@ -91,7 +93,7 @@ func TestLostDataIsRequestedFromAGuestThatIgnoresICMP(t *testing.T) {
 	s.expectWindow("A 0+0 ack 1000, A 0+0 ack 1000 [2000 3000]", smallRepairWindow)
 	s.sendSegment(1000, smallRepairWindow)
 	s.expectSampleDelay("")
-	s.expectWindow("A 0+0 ack 1032 [2000 3000]", minOpenWindow)
+	s.expectWindow("A 0+0 ack 1032 [2000 3000]", testMSS)
 }
 
 // The guest has not timed out, so ICMP has no effect, and it retransmits at a SACK or at its timer.

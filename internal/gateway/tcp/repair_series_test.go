@@ -140,3 +140,28 @@ func TestTimeoutThatCrossesTheSACKEndsTheResampling(t *testing.T) {
 		t.Errorf("the echo is %d, expected %d", s.timestamps.recent, s.getGuestTimestamp())
 	}
 }
+
+// The ACK for the first segment was the low rate sample, so the full segments of a request would be paced for seconds.
+func TestLateSegmentOfTheSmallWindowCausesNoRequest(t *testing.T) {
+	s := &restartScript{script: connect(t, append(encodeTimestamp(1), sackOption...)...)}
+	s.sendSegment(0, fullSize)
+	s.expect("A 0+0 ack 988")
+	s.now += 8 * time.Second
+	s.Resume(s.now)
+	s.expect("A -2+1 ack 988")
+	s.sendSegment(5*fullSize, 0)
+	s.expectUnreachableCount(fullSize, 7)
+	s.expectWindow("A 0+0 ack 988", smallRepairWindow)
+	s.sendSegment(988, smallRepairWindow)
+	s.expectWindow("A 0+0 ack 1020", smallRepairWindow)
+
+	timestamp := s.getGuestTimestamp()
+	s.now += 300 * time.Millisecond
+	s.identification++
+	s.inject(ack, 1020, 0, make([]byte, smallRepairWindow), encodeTimestamp(timestamp))
+	s.expect("A -2+1 ack 1052")
+	s.sendSegment(1052, 0)
+	if s.Flush(s.now); s.repair.phase != repairReleased || s.repair.window != smallRepairWindow {
+		t.Errorf("the phase is %d and the window %d, expected repairReleased and %d", s.repair.phase, s.repair.window, smallRepairWindow)
+	}
+}

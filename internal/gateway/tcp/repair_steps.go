@@ -78,13 +78,10 @@ func (r *guestTimerRepair) advance(conn repairConn, isUrgent bool, now time.Dura
 		if window, isChosen := r.chooseWindow(conn, &view, now); isChosen {
 			r.releaseAck(conn, &view, window, now)
 		}
-	case r.phase == repairResampled && r.followsLoss && view.hasLossSince(now):
-		// A loss of this ACK lowers the new rate sample too.
+	case r.phase == repairResampled:
+		// A loss or a delay of this ACK lowers the new rate sample too.
 		r.window = 0
 		r.releaseAck(conn, &view, view.write.mss, now)
-	case r.phase == repairResampled:
-		r.window = 0
-		r.releaseAck(conn, &view, 0, now)
 	case r.phase == repairResampling && r.attemptCount == maxResamplingCount:
 		r.releaseAck(conn, &view, r.chooseFallbackWindow(&view), now)
 	case r.phase == repairResampling:
@@ -128,7 +125,8 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 	mss := view.write.mss
 	segmentCount := time.Duration((r.guestUnacknowledged.Size(view.next) + mss - 1) / mss)
 	isLinux, hasLostData := r.isSenderLinux(view), r.hasLostGuestData(view)
-	mayRequest := isLinux && view.hasSACK && r.requestCount == 0
+	// After the small window, the guest's rate may be low already, and a request would make it send full segments.
+	mayRequest := isLinux && view.hasSACK && r.requestCount == 0 && r.window != smallRepairWindow
 	outage := r.elapsed
 	if !r.hasRetransmission && !hasLostData {
 		outage -= r.idleTime

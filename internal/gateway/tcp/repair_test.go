@@ -140,7 +140,9 @@ func TestRestartOffersASmallWindowUntilNewData(t *testing.T) {
 	s.acknowledged = 2
 	s.sendSegment(1000, smallRepairWindow)
 	s.expectSampleDelay("acked 1")
-	s.expectWindow("A 2+0 ack 1032", minOpenWindow)
+	s.expectWindow("A 2+0 ack 1032", fullSize)
+	s.sendSegment(1032, fullSize)
+	s.expectWindow("A 2+0 ack 2020", minOpenWindow)
 }
 
 func TestWindowUpdatesDoNotRestartTheGuestsPersistTimer(t *testing.T) {
@@ -443,7 +445,7 @@ func TestLostBulkDataReturnsInTwoSmallSegmentsFirst(t *testing.T) {
 	s.expectWindow("A 0+0 ack 1020", smallRepairWindow)
 	s.sendSegment(1020, smallRepairWindow)
 	s.expectSampleDelay("")
-	s.expectWindow("A 0+0 ack 1052", minOpenWindow)
+	s.expectWindow("A 0+0 ack 1052", fullSize)
 }
 
 func TestDuplicateDoesNotEndTheSmallWindow(t *testing.T) {
