@@ -165,3 +165,17 @@ func TestLateSegmentOfTheSmallWindowCausesNoRequest(t *testing.T) {
 		t.Errorf("the phase is %d and the window %d, expected repairReleased and %d", s.repair.phase, s.repair.window, smallRepairWindow)
 	}
 }
+
+func TestSlowResamplingShortensTheSmallWindow(t *testing.T) {
+	s := startLossyPauseScript(t)
+	answeredAt := s.now
+	s.sendSegment(110, 500)
+	s.expectSampleDelay("")
+	s.expectWindow("A 0+0 ack 109 [110 610]", smallRepairWindow)
+	s.now += 1200 * time.Millisecond
+	s.sendSegment(10, 100)
+	s.expectWindow("A 0+0 ack 610", smallRepairWindow)
+	if stall := s.repair.windowEnd - answeredAt; stall >= maxStall {
+		t.Errorf("the small window ends %s after the answer, expected less than %s", stall, maxStall)
+	}
+}

@@ -258,7 +258,7 @@ func (r *guestTimerRepair) releaseAck(conn repairConn, view *repairView, window 
 	r.attemptCount = 0
 	r.segmentsLeft = 2
 	r.exactAckEnd = now + exactAckPeriod
-	r.releasedAt, r.windowEnd = now, now+r.getWindowTimeout()
+	r.releasedAt, r.windowEnd = now, now+r.getWindowTimeout(now)
 	r.deadline = r.windowEnd
 	if r.isAckUnconfirmed {
 		r.sendNext, r.releaseTimestamp = view.sendNext, conn.advanceTimestamp(now)
@@ -269,11 +269,16 @@ func (r *guestTimerRepair) releaseAck(conn repairConn, view *repairView, window 
 	}
 }
 
-// getWindowTimeout returns how long the guest may leave the window unused. An idle guest needs the small window until it
-// writes. But one that has sent for a request is not idle, and after an interrupted release its persist timer is unknown.
-func (r *guestTimerRepair) getWindowTimeout() time.Duration {
-	if r.window == smallRepairWindow && (r.hasSentForRequest || r.interruptedAt != 0) {
-		return maxHoldTime
+// mayAwaitPersistTimer reports whether the guest may be waiting behind the small window. An idle guest needs that window until
+// it writes. But one that has sent for a request is not idle, and after an interrupted release its persist timer is unknown.
+func (r *guestTimerRepair) mayAwaitPersistTimer() bool {
+	return r.window == smallRepairWindow && (r.hasSentForRequest || r.interruptedAt != 0)
+}
+
+// getWindowTimeout returns how long the guest may leave the window unused.
+func (r *guestTimerRepair) getWindowTimeout(now time.Duration) time.Duration {
+	if r.mayAwaitPersistTimer() {
+		return min(max(r.getMaxPersistTime(now), maxHoldTime/2), maxHoldTime)
 	}
 	return smallWindowTimeout
 }
@@ -298,7 +303,7 @@ func (r *guestTimerRepair) repeatRelease(conn repairConn, view *repairView, now 
 		r.phase = repairFinished
 	case now < r.windowEnd:
 		r.deadline, r.attemptedAt = r.windowEnd, 0
-	case r.getWindowTimeout() == maxHoldTime:
+	case r.mayAwaitPersistTimer():
 		conn.requestAck(shortRepeatCount)
 		r.window, r.windowEnd = view.write.mss, now+smallWindowTimeout
 		r.deadline, r.attemptedAt = r.windowEnd, 0
