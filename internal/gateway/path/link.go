@@ -13,15 +13,16 @@ const (
 	linkTargetDelay = 5 * time.Millisecond
 	// An epoch lasts for minLinkEpoch and a round trip. Its delay is the lowest sample, which scheduling noise does not raise.
 	minLinkEpoch = 100 * time.Millisecond
-	// An epoch with a queue sets the rate to rateDecrease of the heaviest tenant's. The nth one in a series without
-	// a queue raises it by n times rateIncrease, up to maxRateIncrease.
-	rateDecrease    = 0.85
-	rateIncrease    = 0.01
-	maxRateIncrease = 0.25
-	minTenantRate   = 32 << 10
-	// The series starts again unless a tenant has used minUsedShare of the rate.
+	// An epoch with a queue sets the rate to rateDecrease of the heaviest tenant's.
+	rateDecrease  = 0.85
+	minTenantRate = 32 << 10
+	// The nth epoch in a series without a queue raises the rate by n times rateIncrease, or once unless a tenant has used minUsedShare of it.
+	rateIncrease = 0.01
 	minUsedShare = 0.9
-	// A queue that will be gone within drainTime needs no further decrease.
+	// A series beyond slowIncreaseCount shows that the link has changed. Its steps grow by fastRateIncrease, up to a doubling.
+	slowIncreaseCount = 20
+	fastRateIncrease  = 0.1
+	// A long queue gets the decrease that ends it within drainTime, and no further one.
 	drainTime = time.Second
 	// The decreases end at a floor, which is a share of the traffic with which the link had a queue. A delay
 	// without loss that changes by less than minQueueSpeed of the time may be a route's, and has a higher floor.
@@ -164,7 +165,8 @@ func (control *linkControl) adjustRate(topRate, totalRate float64, now time.Dura
 	case topRate == 0 && control.capacity == 0, drainSpeed*drainTime.Seconds() >= control.delay.Seconds():
 	case totalRate > floorShare*control.capacity:
 		// Windows that are already open do not obey the rate, so a decrease starts from the traffic.
-		control.rate = max(rateDecrease*topRate, minTenantRate)
+		share := min(max(1-control.delay.Seconds()/drainTime.Seconds(), queueFloorShare), rateDecrease)
+		control.rate = max(share*topRate, minTenantRate)
 	case !isDraining:
 		control.floorTime += elapsed
 	}
@@ -174,11 +176,15 @@ func (control *linkControl) increaseRate(topRate float64) {
 	if control.waitedAt < control.epochStart {
 		return
 	}
-	// Guests that pace their data use a larger window late, and then all at once.
-	if control.increaseCount++; topRate < minUsedShare*control.rate {
-		control.increaseCount = 1
+	switch control.increaseCount++; {
+	case control.increaseCount > slowIncreaseCount:
+		control.rate *= min(1+float64(control.increaseCount-slowIncreaseCount)*fastRateIncrease, 2)
+	case topRate < minUsedShare*control.rate:
+		// Guests that pace their data use a larger window late, and then all at once.
+		control.rate *= 1 + rateIncrease
+	default:
+		control.rate *= 1 + float64(control.increaseCount)*rateIncrease
 	}
-	control.rate *= 1 + min(float64(control.increaseCount)*rateIncrease, maxRateIncrease)
 }
 
 // chargeLocked returns the time at which the rate has covered the tenant's earlier charges.

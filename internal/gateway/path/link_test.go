@@ -151,7 +151,11 @@ func TestShapingEndsWithTheSaturation(t *testing.T) {
 		t.Fatal("a saturated link is not shaped")
 	}
 	simulation.rate = 1e9
-	simulation.run(20 * time.Second)
+	simulation.run(3 * time.Second)
+	if rate := simulation.run(time.Second)["a"]; rate < 20*streamRate {
+		t.Errorf("the streams get %d B/s 3 s after the link's recovery, expected at least their own rate", rate)
+	}
+	simulation.run(10 * time.Second)
 	if rate := simulation.run(time.Second)["a"]; simulation.loops[0].IsShaped() || rate < 19*streamRate {
 		t.Errorf("IsShaped is %t at %d B/s, expected false and the streams' whole rate", simulation.loops[0].IsShaped(), rate)
 	}
@@ -189,5 +193,18 @@ func TestMessagesNeedNoTurnOnAShapedPath(t *testing.T) {
 		if shell.Submit(); shell.unsentSize != 0 || !s.IsShaped() {
 			t.Fatalf("%d bytes of message %d wait, and IsShaped is %t, expected 0 and true", shell.unsentSize, index, s.IsShaped())
 		}
+	}
+}
+
+func TestPacedFlowGetsAWholeTurnOnAShapedPath(t *testing.T) {
+	s := newScript(t)
+	vm, link := s.addVM("a"), s.scheduler.link
+	s.shaping.episode = link.joinEpisode(s.now)
+	link.rate = 256 << 10
+	s.congestion.excessDelay = 175 * time.Millisecond
+	s.scheduler.linkQueue = linkQueue{pacingEnd: s.now + time.Minute, sharedUntil: s.now + time.Minute}
+	conn := s.addConns(vm, 1, testConn{unsentSize: 50 << 10})[0]
+	if s.advanceTime(2 * time.Second); conn.unsentSize != 0 {
+		t.Errorf("%d bytes of 50 KiB wait after two pacing intervals, expected 0", conn.unsentSize)
 	}
 }

@@ -57,6 +57,9 @@ func (path *Path) reportLinkDelay(receipt Receipt) {
 func (flow *Flow) limitToLinkTurn(dataCost, updateCost int) (int, int) {
 	switch turnCost := int(flow.linkTurnCost); {
 	case turnCost > 0:
+		if flow.getPacingInterval() > 0 {
+			turnCost = pacedTurnCost // The next turn is a whole interval later.
+		}
 		return min(dataCost, turnCost), min(updateCost, turnCost)
 	case flow.hasShapedData:
 		return 0, 0
