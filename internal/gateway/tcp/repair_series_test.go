@@ -97,3 +97,33 @@ func TestUnansweredRequestEndsAfterASecond(t *testing.T) {
 		s.RunTimers(s.now)
 	}
 }
+
+func TestShortPauseOnALongRouteHoldsNoAck(t *testing.T) {
+	for pause, expected := range map[time.Duration]string{500 * time.Millisecond: "A 0+0 ack 1976", time.Second: "A -2+1 ack 1976"} {
+		s := startRestartScript(t, true, fullSize)
+		s.send.roundTrip.minimum = 100 * time.Millisecond
+		s.pauseFor(pause, fullSize, fullSize, 0, 300)
+		if s.expect(expected); pause < time.Second && s.repair.window != fullSize {
+			t.Errorf("the window is %d, expected %d", s.repair.window, fullSize)
+		}
+	}
+}
+
+func TestSmallWindowIsOmittedIfItWouldEndTooLate(t *testing.T) {
+	for roundTrip, expectedWindow := range map[time.Duration]int{time.Millisecond: smallRepairWindow, 150 * time.Millisecond: fullSize} {
+		s := startRestartScript(t, true, fullSize)
+		s.pauseFor(4*time.Second, fullSize, 12, 0, 800, 2400)
+		s.expect("A -2+1 ack 1000")
+		s.now += roundTrip
+		s.sendSegment(1000, 0)
+		s.expectWindow("A 0+0 ack 1000", expectedWindow)
+	}
+}
+
+func TestLostSmallWindowIsRepeatedWithoutAMeasurement(t *testing.T) {
+	s := startSmallWindowScript(t)
+	s.pauseFor(3*time.Second, 64000, fullSize, 1000)
+	s.expect("A -2+1 ack 64988")
+	s.sendSegment(64988, 0)
+	s.expectWindow("A 0+0 ack 64988", smallRepairWindow)
+}
