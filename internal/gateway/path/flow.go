@@ -124,6 +124,8 @@ func (flow *Flow) transmitWithin(dataCost, updateCost int) {
 	isShaped, hasLinkTurn := path.IsShaped(), flow.linkTurnCost > 0
 	if isShaped {
 		dataCost, updateCost = flow.limitToLinkTurn(dataCost, updateCost)
+	} else {
+		flow.linkTurnCost, flow.prepaidSize = 0, 0 // The next episode has charged neither.
 	}
 	start := path.window.sentPosition
 	status := flow.conn.Transmit(tcp.Allowance{
