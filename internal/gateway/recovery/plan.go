@@ -30,7 +30,7 @@ const (
 	keepaliveDelay = 20 * time.Second
 	maxOffset      = 1 << 62
 	// maxDownloadSize is the client's largest credit, and the gateway's largest window beyond it.
-	maxDownloadSize = frame.MaxWindow + tcp.MaxWindow
+	maxDownloadSize = frame.MaxWindow + session.MaxSteppedWindow
 )
 
 var _ [frame.FailoverTailSize - tcp.AcknowledgedTailSize]struct{}
@@ -110,7 +110,7 @@ func (plan *Plan) AddAnswer(query model.FailoverQuery, record model.FailoverResu
 	}
 	// A guest may send beyond its window. No gateway has acknowledged those bytes.
 	download := plan.attach.Download
-	freeSize := int(download.CreditLimit-download.Offset) + tcp.MaxWindow - len(plan.download)
+	freeSize := int(download.CreditLimit-download.Offset) + session.MaxSteppedWindow - len(plan.download)
 	plan.download = append(plan.download, data[:min(len(data), freeSize)]...)
 	if len(data) > freeSize {
 		return true

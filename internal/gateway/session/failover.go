@@ -1,12 +1,9 @@
 package session
 
-import (
-	"github.com/ovgate/ovgate/internal/gateway/tcp"
-	"github.com/ovgate/ovgate/internal/protocol/frame"
-)
+import "github.com/ovgate/ovgate/internal/protocol/frame"
 
 // maxReplayLag is the most that a successor reads of a replay record: the client's largest credit, and a gateway's window.
-const maxReplayLag = frame.MaxWindow + tcp.MaxWindow
+const maxReplayLag = frame.MaxWindow + MaxSteppedWindow
 
 // GetReplayOffset returns the offset of the first of the guest's bytes that a failover may need. That includes the
 // discarded bytes while a successor could take them all, because it skips them only if the client and the agent support that.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/gateway/tcp"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 	"github.com/ovgate/ovgate/internal/util/timerwheel"
 )
@@ -63,7 +62,7 @@ func (s *Session) Import(snapshot *ovgatev1.StreamsSnapshot, guest *ovgatev1.Con
 	if state := snapshot.GetState(); state <= uint32(Connecting) || state >= uint32(Closed) {
 		return fmt.Errorf("the state is %d, expected %d to %d", state, Open, Failed)
 	}
-	if snapshot.OutputReservation > 4*frame.MaxWindow || snapshot.WithheldWindow > tcp.MaxWindow || snapshot.UndeliveredSize > frame.MaxWindow {
+	if snapshot.OutputReservation > 4*frame.MaxWindow || snapshot.WithheldWindow > MaxSteppedWindow || snapshot.UndeliveredSize > frame.MaxWindow {
 		return fmt.Errorf("%d reserved, %d withheld or %d undelivered bytes exceed their window", snapshot.OutputReservation, snapshot.WithheldWindow, snapshot.UndeliveredSize)
 	}
 	*s = Session{
@@ -80,7 +79,7 @@ func (s *Session) Import(snapshot *ovgatev1.StreamsSnapshot, guest *ovgatev1.Con
 			loss: Loss(state.Loss), hasResult: state.HasResult, isResultDue: state.HasResult, result: state.Result, cause: state.Cause, isUnconfirmed: state.IsUnconfirmed,
 		}
 	}
-	err := errors.Join(s.ToGuest.importSnapshot(snapshot.ToGuest, frame.MaxWindow, shift), s.ToClient.importSnapshot(snapshot.ToClient, tcp.MaxWindow, shift), s.output.Import(snapshot.Output))
+	err := errors.Join(s.ToGuest.importSnapshot(snapshot.ToGuest, frame.MaxWindow, shift), s.ToClient.importSnapshot(snapshot.ToClient, MaxSteppedWindow, shift), s.output.Import(snapshot.Output))
 	if err == nil {
 		err = s.checkImportedStreams(guest)
 	}

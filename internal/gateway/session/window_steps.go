@@ -12,6 +12,8 @@ const (
 	// windowStepReserve is the part of tcp.MaxWindow that only steps use. It lasts for 29 h without the client's progress.
 	windowStepReserve = 64 << 10
 	maxGuestWindow    = tcp.MaxWindow - windowStepReserve
+	// MaxSteppedWindow gives a second reserve to each session, because one from a gateway of 0.2.0 may arrive with tcp.MaxWindow.
+	MaxSteppedWindow = tcp.MaxWindow + windowStepReserve
 	// windowStepInterval is half of the default tcp_rto_max_ms, which the guest's probe interval must not reach.
 	windowStepInterval = time.Minute
 	// A guest may have lowered that limit. Since a step costs about ten packets, the short interval applies only at first.
@@ -23,7 +25,7 @@ const (
 func (s *streams) reopenGuestWindow(now time.Duration) {
 	window := &s.ToClient.Window
 	isBlocked := !s.ToClient.HasFin() && window.Credit()-int(s.withheldWindow) < tcp.WindowUnit
-	if !isBlocked || min(tcp.MaxWindow-window.Size(), s.account.getAvailable()) < tcp.WindowUnit {
+	if !isBlocked || min(MaxSteppedWindow-window.Size(), s.account.getAvailable()) < tcp.WindowUnit {
 		return
 	}
 	interval := windowStepInterval

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/gateway/tcp"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
+	"github.com/ovgate/ovgate/internal/util/timerwheel"
 )
 
 // blockGuest lets the guest fill each window for duration while the client takes nothing, and returns its longest wait.
@@ -43,6 +44,25 @@ func TestBlockedGuestProgressesThroughEachOutage(t *testing.T) {
 			x.Flush(x.now)
 			x.queuedSize = 0
 		}
+	}
+}
+
+// A gateway of 0.2.0 lets the window grow to tcp.MaxWindow.
+func TestFullWindowOfAnEarlierHolderStillGetsSteps(t *testing.T) {
+	x := openTransfer(newLimits(1 << 30).GetAccount("tenant"))
+	extra := tcp.MaxWindow - x.ToClient.Window.Size()
+	x.account.addReservation(extra)
+	x.GrantGuestWindow(x.ToClient.Window.Extend(extra))
+	if wait := x.blockGuest(12 * time.Hour); wait > windowStepInterval || x.state != Open {
+		t.Fatalf("the guest waited %s in state %s, expected at most %s", wait, stateNames[x.state], windowStepInterval)
+	}
+	var moved Direction
+	if err := moved.importSnapshot(x.ToClient.export(), MaxSteppedWindow, timerwheel.NewShift(int64(x.now), x.now)); err != nil {
+		t.Errorf("the next holder refuses the window: %v", err)
+	}
+	x.OnClientCredit(frame.MaxWindow, x.now)
+	if x.Flush(x.now); x.ToClient.Window.Size() > maxGuestWindow || x.downloadWindow > tcp.MaxWindow {
+		t.Errorf("after the outage, the window has %d bytes and the guest may send %d, expected at most %d", x.ToClient.Window.Size(), x.downloadWindow, maxGuestWindow)
 	}
 }
 
