@@ -69,6 +69,9 @@ func (r *record) repeatClaim() {
 // query's epoch. The owner first calls Hold for an established guest leg without a record.
 func (table *Table) AnswerQuery(connection Connection) (Answer, model.SessionClaim) {
 	switch r := table.connections[connection]; {
+	case r != nil && r.isAboutToClaim():
+		// The agent's fence may still name this gateway, and a denial would end its replay record before this search's claim.
+		return AnswerNone, model.SessionClaim{}
 	case r == nil || r.state == Tombstone || r.state == Searching:
 		return AnswerDenial, model.SessionClaim{}
 	case !r.mayClaim():

@@ -1,6 +1,10 @@
 package transfer
 
-import "github.com/ovgate/ovgate/internal/model"
+import (
+	"time"
+
+	"github.com/ovgate/ovgate/internal/model"
+)
 
 // A failover is a transfer whose holder is dead (journal/failover.md). The successor builds the session from the agent's
 // record and stores it, and the agent's grant takes the place of the holder's commit. Such a Stored record has no peer.
@@ -27,6 +31,14 @@ func (r *record) mayBeOvertaken() bool {
 		return !r.isFenceLost
 	}
 	return r.origin.peer != 0 && r.table.Effects.HasVerdict(r.origin.peer)
+}
+
+// maxDenialDelay exceeds a search among gateways that answer. A longer one may wait for a reset that needs this gateway's denial.
+const maxDenialDelay = 2 * time.Second
+
+// isAboutToClaim reports whether a tombstone will soon tell the agent which dead gateway has had a session that may fail over.
+func (r *record) isAboutToClaim() bool {
+	return r.allowsFailover && r.HasGuest && r.state == Searching && r.table.Now()-r.search.startedAt < maxDenialDelay
 }
 
 // handleLostFence takes the refusal of a claim with NeedsFence. That agent grants no failover any more, so a new search finds each earlier one.

@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -15,6 +16,7 @@ import (
 // session to one that has already denied it, and then die.
 type search struct {
 	asked, awaited []model.IncarnationID
+	startedAt      time.Duration
 }
 
 // follow makes the record a Tombstone. holder has had the session at term, and may have a verdict.
@@ -49,7 +51,7 @@ func (r *record) handleHolderAnswer(message Message) {
 func (r *record) startSearch() {
 	r.enterState(Searching, r.current.peer, repeatInterval)
 	asked := r.table.Effects.ListAdopters()
-	r.search = &search{asked: asked, awaited: slices.Clone(asked)}
+	r.search = &search{asked: asked, awaited: slices.Clone(asked), startedAt: r.table.Now()}
 }
 
 func (r *record) continueSearch() {
