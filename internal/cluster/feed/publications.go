@@ -10,11 +10,14 @@ import (
 // fault: a request interval, a quorum round's interval, and some slack.
 const maxFeedDelay = 1250 * time.Millisecond
 
+// maxStreamAge leaves the time for a report and a new stream before MaxAccessAge, beyond which the gateway refuses failovers.
+const maxStreamAge = MaxAccessAge - 2*reportInterval
+
 // staleStreamError ends a stream in favor of the control node at endpoint.
 type staleStreamError struct{ endpoint string }
 
 func (err staleStreamError) Error() string {
-	return "control node " + err.endpoint + " has a change to a publication that this stream has not confirmed"
+	return "control node " + err.endpoint + " has a later confirmation of the quorum than this stream"
 }
 
 // GetPublicationStatus returns nil without a quorum.
@@ -32,6 +35,7 @@ func (hub *Hub) GetPublicationStatus(quorum Quorum) *ovgatev1.PublicationStatus 
 // ConfirmPublications takes the response of the control node at endpoint to a request that was sent at sentAt. status may
 // be nil. The handler's publications stay current if the last change precedes their previous confirmation. Otherwise only
 // the feed can confirm them, so a stale one moves to endpoint: its own timeouts exceed MaxAccessAge.
+// After maxStreamAge it moves without a change too, since only the feed confirms the access records.
 func (subscription *Subscription) ConfirmPublications(endpoint string, status *ovgatev1.PublicationStatus, sentAt time.Time) {
 	subscription.publicationsMutex.Lock()
 	defer subscription.publicationsMutex.Unlock()
@@ -42,9 +46,12 @@ func (subscription *Subscription) ConfirmPublications(endpoint string, status *o
 	}
 	confirmedAt := max(subscription.publicationsConfirmedAt, feedConfirmedAt)
 	nodeConfirmedAt := sentAt.Sub(subscription.origin) - time.Duration(status.StalenessNs)
-	if subscription.readClock()-time.Duration(status.UnchangedNs) <= confirmedAt {
+	isUnchanged := subscription.readClock()-time.Duration(status.UnchangedNs) <= confirmedAt
+	if isUnchanged {
 		subscription.publicationsConfirmedAt = max(confirmedAt, nodeConfirmedAt)
-	} else if nodeConfirmedAt-feedConfirmedAt > maxFeedDelay && subscription.moveStream != nil {
+	}
+	needsFeed := !isUnchanged || subscription.GetContactAge() >= maxStreamAge
+	if needsFeed && nodeConfirmedAt-feedConfirmedAt > maxFeedDelay && subscription.moveStream != nil {
 		subscription.moveStream(endpoint)
 	}
 }

@@ -40,3 +40,24 @@ func TestAnyControlNodeConfirmsUnchangedPublications(t *testing.T) {
 		})
 	}
 }
+
+// The stream's control node has lost its peers, and would end the stream only after MaxAccessAge.
+func TestStreamWithoutConfirmationsMovesBeforeItsAccessRecordsExpire(t *testing.T) {
+	for _, hasQuorum := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			control, subscription := &fakeControl{hub: NewHub()}, NewSubscription(&Client{}, Handler{}, nil)
+			control.lacksQuorum.Store(!hasQuorum)
+			time.Sleep(time.Minute)
+			subscription.confirmedAt.Store(int64(subscription.readClock()))
+			var movedAt time.Duration
+			subscription.setStreamMover(func(string) { movedAt = subscription.GetContactAge() })
+			for movedAt == 0 && subscription.CheckAccess(nil) == nil {
+				time.Sleep(reportInterval)
+				subscription.ConfirmPublications("control", control.hub.GetPublicationStatus(control), time.Now())
+			}
+			if isTimely := movedAt >= maxStreamAge && movedAt <= MaxAccessAge-reportInterval; isTimely != hasQuorum {
+				t.Errorf("the stream moves after %s (0 for never), and the other node has a quorum: %t", movedAt, hasQuorum)
+			}
+		})
+	}
+}
