@@ -210,7 +210,17 @@ func (inc *incarnation) recoverSession(conn *clientleg.Conn, client netip.AddrPo
 	if err := inc.recoveries.addSession(attach.SessionId, inc.gate.capacity-status.sessionCount); err != nil {
 		return err
 	}
-	defer inc.recoveries.removeSession(attach.SessionId)
+	exchange := inc.openAgentExchange(location)
+	endRecovery := func() {
+		exchange.closeExchange()
+		inc.recoveries.removeSession(attach.SessionId)
+	}
+	isCommitting := false
+	defer func() {
+		if !isCommitting {
+			endRecovery()
+		}
+	}()
 	// The sessions of a dead gateway wait for its verdict together, and would fill the controller.
 	if !admission.Release(conn.Conn) {
 		return errFull
@@ -227,8 +237,6 @@ func (inc *incarnation) recoverSession(conn *clientleg.Conn, client netip.AddrPo
 	if err := inc.waitForVerdict(ctx, model.IncarnationID(attach.Failover.LostHolder)); err != nil {
 		return err
 	}
-	exchange := inc.openAgentExchange(location)
-	defer exchange.closeExchange()
 	if err := exchange.readRecord(ctx, plan); err != nil {
 		return err
 	}
@@ -251,9 +259,30 @@ func (inc *incarnation) recoverSession(conn *clientleg.Conn, client netip.AddrPo
 	if err != nil {
 		return err
 	}
-	outcome, err := exchange.commitRecovery(inc.streams.ctx, plan, term)
-	owner.DecideRecovered(plan.Key, outcome)
-	return err
+	decision := make(chan error, 1)
+	isCommitting = true
+	go func() {
+		outcome, err := exchange.commitRecovery(inc.streams.ctx, plan, term)
+		owner.DecideRecovered(plan.Key, outcome)
+		endRecovery()
+		decision <- err
+	}()
+	return inc.waitForDecision(decision, location)
+}
+
+// waitForDecision releases the client while the VM's host is silent. If the commit was lost, another gateway can take the
+// session. If it is granted later, that gateway redirects the client.
+func (inc *incarnation) waitForDecision(decision <-chan error, location model.Location) error {
+	for {
+		select {
+		case err := <-decision:
+			return err
+		case <-time.After(deferralInterval):
+			if inc.isHostSilent(location) {
+				return errHostSilent
+			}
+		}
+	}
 }
 
 // isHostSilent reports whether the VM that was at known runs on a host that does not answer. Another gateway may reach that one.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -123,6 +124,53 @@ func TestClosedSessionThatHasMovedIsRecoveredOnlyAfterItsHoldersCrash(t *testing
 				session.attachAt(cluster.GetNodeFlag("gateway-1", "listen"), 2)
 			}
 		})
+	}
+}
+
+// The first successor has read the record, and is cut off from the host before its commit.
+func TestSuccessorWithoutTheAgentsDecisionReleasesItsClient(t *testing.T) {
+	t.Parallel()
+	cluster := startFleet(t, 3)
+	session, request, _ := openFailoverSession(t, cluster)
+	_, err := session.conn.Write(append(frame.AppendHeader(nil, frame.TypeData, 1), 'x'))
+	requireSuccess(t, err)
+	for received := (frame.Frame{}); received.Type != frame.TypeData; {
+		received, err = frame.ReadControl(session.conn, frame.TypeData, frame.TypeAck, frame.TypeWitnesses, frame.TypeHeartbeat)
+		requireSuccess(t, err)
+	}
+	request.SentOffset, request.CreditLimit = 1, 1
+	cluster.RunSim("node", "kill", "gateway-0")
+	// This returns the connection on which the named gateway has asked for the sent byte.
+	startRecovery := func(name string, counter uint64) (conn rawConn) {
+		conn = dialRaw(t, session.config, cluster.GetNodeFlag(name, "listen"))
+		attach := session.signAttach(conn, session.key, counter)
+		attach.Failover = request
+		encoded, err := frame.AppendMessage(nil, frame.TypeAttach, attach)
+		requireSuccess(t, err)
+		_, err = conn.Write(encoded)
+		requireSuccess(t, err)
+		waitForFrame(t, conn, frame.TypeResend)
+		return conn
+	}
+	finishRecovery := func(conn rawConn, expected frame.Type) {
+		_, err := conn.Write(append(frame.AppendHeader(nil, frame.TypeResend, 1), 'x'))
+		requireSuccess(t, err)
+		waitForFrame(t, conn, expected)
+	}
+	first := startRecovery("gateway-1", 1)
+	cluster.RunSim("fault", "partition", "gateway-1", "hosts")
+	finishRecovery(first, frame.TypeDenied)
+	finishRecovery(startRecovery("gateway-2", 2), frame.TypeAttached)
+}
+
+// waitForFrame allows only Deferred frames before one of the expected type.
+func waitForFrame(t *testing.T, conn rawConn, expected frame.Type) {
+	t.Helper()
+	requireSuccess(t, conn.SetDeadline(time.Now().Add(harness.IOTimeout)))
+	for received := (frame.Frame{}); received.Type != expected; {
+		var err error
+		received, err = frame.ReadControl(conn, expected, frame.TypeDeferred)
+		requireSuccess(t, err)
 	}
 }
 
