@@ -187,7 +187,7 @@ func (conn *Conn) connectHolder(ctx context.Context, gateway *holder, waitForHan
 	client.dials.attemptCount.Add(1)
 	defer client.dials.attemptCount.Add(-1)
 	client.dials.waitForTurn(ctx, &dialState{})
-	socket, err := client.options.dialServer(ctx, gateway.endpoint, waitForHandshakeTurn)
+	socket, gateway, err := conn.dialHolder(ctx, gateway, waitForHandshakeTurn)
 	if err != nil {
 		return nil, err
 	}
