@@ -37,6 +37,19 @@ func TestRemovedGatewayNeitherServesNorResets(t *testing.T) {
 	})
 }
 
+// docs/known-issues.md has this bug, so the removed holder is expected to get the Attach frame.
+func TestKnownBugHolderThatWasRemovedInAGapIsTrusted(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 1)
+		removed := fleet.gateways[0]
+		removed.isDown.Store(true)
+		fleet.broker.revocation.Store(&ovgatev1.Revocation{Name: removed.name, IssuedBeforeUnix: math.MaxInt64})
+		time.Sleep(2 * maxRemovalDelay)
+		removed.isDown.Store(false)
+		removed.acceptAttach()
+	})
+}
+
 // The second gateway is the only one that offers to continue the session.
 func TestUnnamedGatewayGetsTheSessionOnlyIfNotRemoved(t *testing.T) {
 	for _, isFailover := range []bool{false, true} {

@@ -9,8 +9,8 @@
 - A successor repeats the FIN, which the guest answers with a RST. The agent deleted the connection at that RST, and its record with it.
 - A successor without a guest leg sends no claim, only one notice. The host of a paused VM dropped it, so the record named the first gateway, whose denial ended it.
 
-**Fix.** After both FINs, a RST without the ACK flag leaves a connection that has a record. An abort has that flag, and still ends it. The successor sends its notice with four heartbeats, and counts only those while the VM runs.
+**Fix.** After both FINs, a RST without the ACK flag leaves a connection that has a record. An abort has that flag, and still ends it. The successor repeats its notice with four heartbeats while the VM runs.
 
-**Left.** If that successor dies before its first notice, in the pause or within a heartbeat of the resume, the session is lost. The first gateway could name it, but removes its tombstone right after the verdict, because it has no guest to reset.
+**Left.** If that successor dies before a notice has arrived, in the pause or within a heartbeat of the resume, the session is lost. The first gateway could name it, but removes its tombstone right after the verdict, because it has no guest to reset. `TestKnownBugClosedGuestsSuccessorDiesDuringThePause` shows it.
 
 **Tests.** `TestSessionOfAClosedGuestFailsOverTwice` and `TestSessionOfAClosedGuestFailsOverAfterATransferDuringAPause`.

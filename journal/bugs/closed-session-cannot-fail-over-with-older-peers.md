@@ -6,6 +6,6 @@
 
 **Cause.** The gateway marked each discarded byte as confirmed, so the agent dropped it. Only a query that skips the guest's bytes gets past that gap, and it needs a new client, successor and agent.
 
-**Fix.** The mark stays at the client's position until the discarded bytes exceed what any successor can read, 17 MiB. A lag of one guest window would have been smaller, but 0.2.0 recovers up to the client's credit beyond it. A closed session thus uses the replay budget as a stalled download does.
+**Fix.** The mark stays at the client's position until the discarded bytes exceed what any successor can read, about 17 MiB. A lag of one guest window would have been smaller, but 0.2.0 recovers up to the client's credit beyond it. A closed session thus uses the replay budget as a stalled download does.
 
 **Test.** `TestReplayOffsetKeepsTheDiscardedBytesThatASuccessorCanTake`.

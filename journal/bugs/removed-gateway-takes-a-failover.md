@@ -16,6 +16,6 @@
 
 **Cost.** After a removal or a sleep, the first failover or search takes one request to a broker, and waits while the client reaches none.
 
-**Left.** A gateway that is removed in the 70 s after the holder's last word is still trusted, as it was just before. A broker of 0.2.0 answers without revocations. A client that was offline during the removal of its session's own holder still accepts that holder's certificate, because a reattachment is promised to work without the control plane.
+**Left.** A gateway that is removed in the 70 s after the holder's last word is still trusted, as it was just before. A broker of 0.2.0 answers without revocations. A client that was offline during the removal of its session's own holder still accepts that holder's certificate, because a reattachment is promised to work without the control plane (`TestKnownBugHolderThatWasRemovedInAGapIsTrusted`).
 
 **Tests.** `client.TestUnnamedGatewayGetsTheSessionOnlyIfNotRemoved` and `failover.TestFailoverLearnsOfARemovalFirst`.

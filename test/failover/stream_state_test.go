@@ -164,3 +164,23 @@ func TestSessionOfAClosedGuestFailsOverAfterATransferDuringAPause(t *testing.T) 
 	fleet.waitForGateway(session, "gateway-2")
 	requireReply(t, session, reply)
 }
+
+// docs/known-issues.md has this bug, so the session is expected to end.
+func TestKnownBugClosedGuestsSuccessorDiesDuringThePause(t *testing.T) {
+	t.Parallel()
+	fleet := startFleet(t, 3)
+	fleet.RunOvgate("gateway", "drain", "gateway-2")
+	session, _ := fleet.finishAtGuest()
+	waitForResume := fleet.startPause(7 * time.Second)
+	defer waitForResume()
+	fleet.RunOvgate("gateway", "drain", "gateway-0", "--transfer")
+	fleet.waitForGateway(session, "gateway-1")
+	fleet.RunSim("node", "kill", "gateway-1")
+	fleet.RunOvgate("gateway", "undrain", "gateway-2")
+	harness.WaitUntil(t, 3*harness.IOTimeout, func() error {
+		if err := session.Client.Err(); !strings.Contains(fmt.Sprint(err), "no record") {
+			return fmt.Errorf("the session's error is %w, expected no record; if the bug is fixed, update the known issues", err)
+		}
+		return nil
+	})
+}

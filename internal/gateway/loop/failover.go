@@ -16,8 +16,8 @@ import (
 // maxUnmarkedSize is the number of confirmed bytes that an agent may keep until the connection's next packet.
 const maxUnmarkedSize = 16 << 10
 
-// replayNoticeCount is the number of times that a successor without a guest leg tells the running VM's agent of its adoption.
-const replayNoticeCount = 4
+// noticeRepeatCount is the number of times that a successor without a guest leg repeats its notice to the running VM's agent.
+const noticeRepeatCount = 4
 
 var errStopped = errors.New("the event loop has stopped")
 
@@ -125,8 +125,8 @@ func (s *relay) sendReplayNotice(hasEnded bool) {
 
 // announceAdoption follows the adoption of a session without a guest leg.
 func (s *relay) announceAdoption() {
-	s.holding.protection.remainingNoticeCount = replayNoticeCount
-	s.repeatReplayNotice()
+	s.holding.protection.remainingNoticeCount = noticeRepeatCount
+	s.sendReplayNotice(false)
 }
 
 // repeatReplayNotice follows each heartbeat. A notice has no acknowledgment, and the host of a paused VM drops it.
