@@ -28,6 +28,8 @@ const (
 	requestTimeout = attemptTimeout * 3 / 2
 	// failurePenalty is the time for which a broker that failed or was silent is tried last.
 	failurePenalty = 5 * time.Second
+	// idleBrokerTimeout closes a pooled connection without requests.
+	idleBrokerTimeout = 30 * time.Second
 	// placeholderURL is the base URL of the generated clients. brokerPool.Do replaces its host.
 	placeholderURL        = "https://broker"
 	maxBrokerResponseSize = 1 << 20
@@ -44,7 +46,8 @@ type broker struct {
 	// name is set if the client resolves address. isResolved marks an address that came from a name.
 	name       *brokerName
 	isResolved bool
-	// Both are values of readClock.
+	// All are values of readClock. Before pooledUntil, a pooled connection is probably open.
+	pooledUntil    atomic.Int64
 	penalizedUntil atomic.Int64
 	trustedUntil   atomic.Int64
 }
@@ -52,7 +55,10 @@ type broker struct {
 func (broker *broker) recordFailure() {
 	broker.penalizedUntil.Store(int64(readClock() + failurePenalty))
 	broker.trustedUntil.Store(0)
+	broker.pooledUntil.Store(0)
 }
+
+func (broker *broker) markPooled() { broker.pooledUntil.Store(int64(readClock() + idleBrokerTimeout)) }
 
 // brokerPool holds the connections to the brokers and what is known of their health.
 type brokerPool struct {
@@ -114,10 +120,11 @@ func newBrokerPool(addresses []string, tlsConfig *tls.Config, options Options) (
 		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 	}
 	pool.transport = newPooledTransport(&http.Transport{
-		DialTLSContext: pool.dialBroker, DisableCompression: true, ForceAttemptHTTP2: true, IdleConnTimeout: 30 * time.Second,
+		DialTLSContext: pool.dialBroker, DisableCompression: true, ForceAttemptHTTP2: true, IdleConnTimeout: idleBrokerTimeout,
 		// Without a limit, every request that finds no connection would run its own handshake.
 		MaxConnsPerHost: 16,
-		HTTP2:           &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: attemptTimeout},
+		// An idle connection closes before its first ping. After a stampede, the pings would take the brokers' links from the remaining dials.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: idleBrokerTimeout + requestTimeout, PingTimeout: attemptTimeout},
 	})
 	// Tickets are small and incompressible, so gzip would only cost the broker CPU time.
 	pool.service = ovgatev1connect.NewBrokerServiceClient(pool, placeholderURL, connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxBrokerResponseSize))
@@ -132,6 +139,7 @@ func (pool *brokerPool) dialBroker(ctx context.Context, _, _ string) (net.Conn, 
 	if err != nil {
 		return nil, err
 	}
+	route.broker.markPooled()
 	return conn, nil
 }
 
@@ -171,6 +179,9 @@ func (pool *brokerPool) Do(request *http.Request) (*http.Response, error) {
 		return pool.sendOneShot(request, route)
 	}
 	response, err := pool.transport.RoundTrip(request)
+	if err == nil {
+		route.broker.markPooled()
+	}
 	if err != nil || pool.checkRevocation == nil {
 		return response, err
 	}
@@ -224,6 +235,11 @@ func hedgeBrokers[Response any](ctx context.Context, pool *brokerPool, credentia
 	brokers := pool.listByPreference()
 	refusals, startedAt := make([]*Error, len(brokers)), readClock()
 	_, isBackingOff := pool.options.pacer.getBrokerBackoff()
+	// In a stampede, a handshake costs more than a request. One that has ended after its request's timeout serves the next.
+	isPooled := func(broker *broker) bool { return broker.pooledUntil.Load() > int64(startedAt) }
+	if index := slices.IndexFunc(brokers, isPooled); isBackingOff && index > 0 {
+		brokers[0], brokers[index] = brokers[index], brokers[0]
+	}
 	response, index, err := (&hedge[Response]{
 		latency: &pool.latency,
 		count:   len(brokers),

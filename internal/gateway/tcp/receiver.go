@@ -53,6 +53,8 @@ type receiver struct {
 
 	// reassembly is nil unless data has arrived beyond a gap.
 	reassembly *reassembly
+	// fragmentEnd is the highest end of any data that has arrived beyond a gap. It is outdated below acknowledged.
+	fragmentEnd seqnum.Value
 	// finSequence is valid if hasEarlyFin.
 	finSequence seqnum.Value
 	hasEarlyFin bool
@@ -88,6 +90,14 @@ func (c *Conn) ShrinkWindow(decrement int) bool {
 		r.isAckDue = true
 	}
 	return true
+}
+
+// ReduceInitialWindow makes all but two segments of the window wait for an Allowance. Only Owner.OnConnected may call it.
+func (c *Conn) ReduceInitialWindow() {
+	r := &c.receive
+	decrement := max(0, InitialWindow-2*c.send.mss-WindowUnit)
+	r.credit += decrement
+	r.edge -= seqnum.Value(decrement)
 }
 
 // openWindow moves the right edge by the credit, within limit, and returns the distance.
@@ -195,6 +205,9 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 		r.isAckDue = true
 		return
 	}
+	if c.hasCrossedAck(in, now) {
+		return
+	}
 	start, data := in.sequence, in.payload
 	if end := start.Add(seqnum.Size(len(data))); r.edge.LessThan(end) {
 		data, r.isAckDue = data[:start.Size(r.edge)], true
@@ -206,6 +219,9 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 	}
 	r.lastData = now
 	if start != r.next {
+		if end := start.Add(seqnum.Size(len(data))); !r.fragmentEnd.InRange(end, r.edge+1) {
+			r.fragmentEnd = end
+		}
 		hasGrown := r.storeFragment(start, data)
 		if c.updateGapTimer(now); c.isHidingGap() {
 			return
@@ -233,6 +249,14 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 		c.repair = nil
 		c.owner.OnFin()
 	}
+}
+
+// hasCrossedAck reports whether in repeats data whose ACK had not left a congested network when the guest sent in.
+// A second ACK would only lengthen that queue. Owner.GetMinTimeout is two round trips.
+func (c *Conn) hasCrossedAck(in *incoming, now time.Duration) bool {
+	r := &c.receive
+	isRepeated := in.sequence.Add(seqnum.Size(len(in.payload))) == r.acknowledged && !in.flags.Contains(header.TCPFlagFin)
+	return isRepeated && r.acknowledged == r.next && now-r.lastData < c.owner.GetMinTimeout()/2
 }
 
 // measureSegment takes size bytes that start at next. mss is the payload size of a full segment.
