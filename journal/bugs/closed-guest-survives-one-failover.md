@@ -9,8 +9,10 @@
 - A successor repeats the FIN, which the guest answers with a RST. The agent deleted the connection at that RST, and its record with it.
 - A successor without a guest leg sends no claim, only one notice. The host of a paused VM dropped it, so the record named the first gateway, whose denial ended it.
 
-**Fix.** After both FINs, a RST without the ACK flag leaves a connection that has a record. An abort has that flag, and still ends it. The successor repeats its notice with four heartbeats while the VM runs.
+**Fix.** After both FINs, a RST without the ACK flag leaves a connection that has a record. An abort has that flag, and still ends it. The successor sends its notice to both hosts of a migration, which hold it for a minute and apply it when the record arrives. It also repeats the notice with its heartbeats, until four have followed the resume.
 
-**Left.** If that successor dies before a notice has arrived, in the pause or within a heartbeat of the resume, the session is lost. The first gateway could name it, but removes its tombstone right after the verdict, because it has no guest to reset. `TestKnownBugClosedGuestsSuccessorDiesDuringThePause` shows it.
+**Tried first.** The repeats alone passed a test that waited for them, but not the script that had found the bug: heartbeats are 2 s apart, and it killed the successor 1 s after the resume.
+
+**Left.** A notice has no acknowledgment, so the session is lost if each one before the successor's crash is.
 
 **Tests.** `TestSessionOfAClosedGuestFailsOverTwice` and `TestSessionOfAClosedGuestFailsOverAfterATransferDuringAPause`.

@@ -55,11 +55,11 @@ func TestClosedSessionDeliversItsUploadAfterAFailover(t *testing.T) {
 }
 
 // startPause returns once a migration has paused the guest.
-func (fleet failoverFleet) startPause(duration time.Duration) (waitForResume func()) {
+func (fleet failoverFleet) startPause(duration time.Duration, flags ...string) (waitForResume func()) {
 	var migration sync.WaitGroup
 	fleet.t.Cleanup(migration.Wait)
 	migration.Go(func() {
-		if _, err := fleet.Migrate(fleet.Guest.Name, duration); err != nil {
+		if _, err := fleet.Migrate(fleet.Guest.Name, duration, flags...); err != nil {
 			fleet.t.Error(err)
 		}
 	})
@@ -147,40 +147,23 @@ func TestSessionOfAClosedGuestFailsOverTwice(t *testing.T) {
 	requireReply(t, session, reply)
 }
 
-// No claim and no packet tells the agent of the successor, and the first gateway is alive.
+// No claim and no packet tells the agent of the successor, which dies during the pause, and the first gateway is alive.
 func TestSessionOfAClosedGuestFailsOverAfterATransferDuringAPause(t *testing.T) {
 	t.Parallel()
-	fleet := startFleet(t, 3)
-	fleet.RunOvgate("gateway", "drain", "gateway-2")
-	session, reply := fleet.finishAtGuest()
-	waitForResume := fleet.startPause(4 * time.Second)
-	defer waitForResume()
-	fleet.RunOvgate("gateway", "drain", "gateway-0", "--transfer")
-	fleet.waitForGateway(session, "gateway-1")
-	waitForResume()
-	time.Sleep(3 * frame.HeartbeatInterval) // The successor repeats its notice with each heartbeat.
-	fleet.RunOvgate("gateway", "undrain", "gateway-2")
-	fleet.RunSim("node", "kill", "gateway-1")
-	fleet.waitForGateway(session, "gateway-2")
-	requireReply(t, session, reply)
-}
-
-// docs/known-issues.md has this bug, so the session is expected to end.
-func TestKnownBugClosedGuestsSuccessorDiesDuringThePause(t *testing.T) {
-	t.Parallel()
-	fleet := startFleet(t, 3)
-	fleet.RunOvgate("gateway", "drain", "gateway-2")
-	session, _ := fleet.finishAtGuest()
-	waitForResume := fleet.startPause(7 * time.Second)
-	defer waitForResume()
-	fleet.RunOvgate("gateway", "drain", "gateway-0", "--transfer")
-	fleet.waitForGateway(session, "gateway-1")
-	fleet.RunSim("node", "kill", "gateway-1")
-	fleet.RunOvgate("gateway", "undrain", "gateway-2")
-	harness.WaitUntil(t, 3*harness.IOTimeout, func() error {
-		if err := session.Client.Err(); !strings.Contains(fmt.Sprint(err), "no record") {
-			return fmt.Errorf("the session's error is %w, expected no record; if the bug is fixed, update the known issues", err)
-		}
-		return nil
-	})
+	for _, isAborted := range []bool{false, true} {
+		t.Run(fmt.Sprint("abort_", isAborted), func(t *testing.T) {
+			t.Parallel()
+			fleet := startFleet(t, 3)
+			fleet.RunOvgate("gateway", "drain", "gateway-2")
+			session, reply := fleet.finishAtGuest()
+			waitForResume := fleet.startPause(7*time.Second, fmt.Sprint("--abort=", isAborted))
+			defer waitForResume()
+			fleet.RunOvgate("gateway", "drain", "gateway-0", "--transfer")
+			fleet.waitForGateway(session, "gateway-1")
+			fleet.RunOvgate("gateway", "undrain", "gateway-2")
+			fleet.RunSim("node", "kill", "gateway-1")
+			fleet.waitForGateway(session, "gateway-2")
+			requireReply(t, session, reply)
+		})
+	}
 }

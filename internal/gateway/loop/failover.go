@@ -119,8 +119,12 @@ func (s *relay) sendReplayNotice(hasEnded bool) {
 	all, key := s.loop.transfers, s.holding.key
 	_, term := all.table.GetHolder(key)
 	notice := &ovgatev1.ReplayNotice{Connection: wire.EncodeConnectionKey(key.ConnectionKey), SessionId: uint64(key.Session), Term: uint32(term), HasEnded: hasEnded}
-	all.SendToHost(all.RefreshLocation(s.holding.target.Location).Host.Name,
-		&ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_SessionClaims{SessionClaims: &ovgatev1.SessionClaims{VmId: key.VM[:], ReplayNotice: notice}}})
+	message := &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_SessionClaims{SessionClaims: &ovgatev1.SessionClaims{VmId: key.VM[:], ReplayNotice: notice}}}
+	location := all.RefreshLocation(s.holding.target.Location)
+	all.SendToHost(location.Host.Name, message)
+	if owner := location.GetOwner(); owner != "" && owner != location.Host.Name {
+		all.SendToHost(owner, message) // The migration may be aborted.
+	}
 }
 
 // announceAdoption follows the adoption of a session without a guest leg.
@@ -129,15 +133,15 @@ func (s *relay) announceAdoption() {
 	s.sendReplayNotice(false)
 }
 
-// repeatReplayNotice follows each heartbeat. A notice has no acknowledgment, and the host of a paused VM drops it.
+// repeatReplayNotice follows each heartbeat. A notice has no acknowledgment, and an agent holds one only for a minute of a pause.
 func (s *relay) repeatReplayNotice() {
 	if !s.mayFailOver() || s.holding.protection.remainingNoticeCount == 0 {
 		return
 	}
 	if s.loop.transfers.RefreshLocation(s.holding.target.Location).State == model.StateRunning {
 		s.holding.protection.remainingNoticeCount--
-		s.sendReplayNotice(false)
 	}
+	s.sendReplayNotice(false)
 }
 
 // addProgress completes the claims of the protected legs, and reports whether there are any.

@@ -84,6 +84,9 @@ func (attached *Attachment) AddFinalReplays(encoded []byte) (rest []byte) {
 	attached.mutex.Lock()
 	defer attached.mutex.Unlock()
 	rest = attached.connections.AddFinalReplays(encoded, attached.plane.getFreeReplaySize(), attached.plane.getUptime())
+	if len(rest) < len(encoded) {
+		attached.applyHeldNoticesLocked()
+	}
 	attached.countReplaySizeLocked()
 	return rest
 }
@@ -127,18 +130,6 @@ func (plane *Plane) CommitFailover(gateway model.IncarnationID, id model.VMID, e
 		}
 		return result
 	})
-}
-
-// ApplyReplayNotice is conntrack.Table.ApplyReplayNotice for the VM id, which may be paused.
-func (plane *Plane) ApplyReplayNotice(gateway model.IncarnationID, id model.VMID, claim model.SessionClaim, hasEnded bool) {
-	if attached := plane.GetAttachment(id); attached != nil {
-		attached.deliveryMutex.Lock()
-		defer attached.deliveryMutex.Unlock()
-		attached.mutex.Lock()
-		defer attached.mutex.Unlock()
-		attached.connections.ApplyReplayNotice(gateway, claim, hasEnded)
-		attached.countReplaySizeLocked()
-	}
 }
 
 // decideFailover calls decide under the locks of decideClaims, unless the VM does not run here.

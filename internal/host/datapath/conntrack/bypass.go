@@ -10,7 +10,7 @@ import (
 // The owner may then let such segments bypass it, if it calls TrackBypass before any other use of the connection.
 func (table *Table) IsSteady(key Key) bool {
 	value, isTracked := table.entries[key]
-	if !isTracked || table.isAwaitingReplays() || value.flags&^flagHandshake != 0 || value.resetCount != 0 || value.isAwaitingSocket || !value.hasGatewayNumbers || value.guestAck == 0 {
+	if !isTracked || table.IsAwaitingReplays() || value.flags&^flagHandshake != 0 || value.resetCount != 0 || value.isAwaitingSocket || !value.hasGatewayNumbers || value.guestAck == 0 {
 		return false
 	}
 	if record, found := table.aborted[key]; found && (record.state != stateOpen || record.isOpening || record.gatewayAck == 0) {

@@ -137,7 +137,7 @@ func (table *Table) QueryFailover(query model.FailoverQuery, queryEpoch, running
 	record, present := table.findFailoverRecord(key), table.fences[key]
 	result := model.FailoverResult{Holder: present.holder, Term: present.term}
 	switch {
-	case queryEpoch != runningEpoch, record == nil && table.isAwaitingReplays():
+	case queryEpoch != runningEpoch, record == nil && table.IsAwaitingReplays():
 		return model.FailoverResult{Outcome: model.FailoverNotRunning}
 	case record == nil || present.session != query.Session:
 		return model.FailoverResult{Outcome: model.FailoverNoRecord}
@@ -154,7 +154,7 @@ func (table *Table) QueryFailover(query model.FailoverQuery, queryEpoch, running
 		return result
 	}
 	size, hasFin, isCovered := record.FindBytes(seqnum.Value(query.Position))
-	if !isCovered && table.isAwaitingReplays() {
+	if !isCovered && table.IsAwaitingReplays() {
 		return model.FailoverResult{Outcome: model.FailoverNotRunning}
 	}
 	if !isCovered {

@@ -73,7 +73,7 @@ func (table *Table) ApplyClaim(claimant model.IncarnationID, claim model.Session
 		table.openInquiry(key)
 		result.Outcome = model.ClaimConflict
 		return result, nil
-	case claim.NeedsFence && !present.isVerified && table.isAwaitingReplays():
+	case claim.NeedsFence && !present.isVerified && table.IsAwaitingReplays():
 		result.Outcome = model.ClaimNotRunning
 		return result, nil
 	case claim.NeedsFence && !present.isVerified:

@@ -34,16 +34,17 @@ func (table *Table) AwaitReplays() { table.supersededReplays = map[Key]bool{} }
 // EndReplayWait follows the last AddFinalReplays.
 func (table *Table) EndReplayWait() { table.supersededReplays = nil }
 
-func (table *Table) isAwaitingReplays() bool { return table.supersededReplays != nil }
+// IsAwaitingReplays is true between AwaitReplays and EndReplayWait.
+func (table *Table) IsAwaitingReplays() bool { return table.supersededReplays != nil }
 
 // expectsReplay reports whether the connection's reset must wait for AddFinalReplays.
 func (table *Table) expectsReplay(key Key) bool {
 	present := table.fences[key]
-	return table.isAwaitingReplays() && present.hadReplay && !present.isVerified
+	return table.IsAwaitingReplays() && present.hadReplay && !present.isVerified
 }
 
 func (table *Table) supersedeFinalReplay(key Key) {
-	if table.isAwaitingReplays() {
+	if table.IsAwaitingReplays() {
 		table.supersededReplays[key] = true
 	}
 }
