@@ -8,6 +8,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/net/admission"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
@@ -117,5 +118,60 @@ func TestStampedeReusesAPooledConnection(t *testing.T) {
 		if count := dialCount.Load(); count != 1 {
 			t.Errorf("the client opened %d connections, expected 1", count)
 		}
+	})
+}
+
+// droppingConn discards its writes once isDropping is set, as a lost NAT mapping does.
+type droppingConn struct {
+	net.Conn
+	isDropping *atomic.Bool
+}
+
+func (conn droppingConn) Write(data []byte) (int, error) {
+	if conn.isDropping.Load() {
+		return len(data), nil
+	}
+	return conn.Conn.Write(data)
+}
+
+// The session's connection and the prepared one fall silent together, before the Redirect frame.
+func TestSilenceDiscardsThePreparedConnection(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		var hasLostMappings atomic.Bool
+		fleet := newFakeFleetWithOptions(t, 2, Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := dialFake(ctx, network, address)
+			if err != nil || hasLostMappings.Load() {
+				return conn, err
+			}
+			return droppingConn{conn, &hasLostMappings}, nil
+		}})
+		successor, start := fleet.gateways[1], time.Now()
+		fleet.leg.sendMessage(frame.TypePrepare, successor.describe(2))
+		fleet.leg.waitForFrame(frame.TypeReady)
+		hasLostMappings.Store(true)
+		successor.trace.Store(frame.TraceHeld)
+		fleet.gateways[0].issueVerdict(true)
+		if successor.adoptSession(); time.Since(start) > preparationLifetime {
+			t.Errorf("the session continued after %s, expected at most %s", time.Since(start), preparationLifetime)
+		}
+	})
+}
+
+// The gateway answers no poll, so only its retry delay can start the second attempt.
+func TestRefusedReattachmentIsRepeatedAfterItsRetryDelay(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		var fullEndpoint atomic.Pointer[string]
+		fleet := newFakeFleetWithOptions(t, 1, Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if endpoint := fullEndpoint.Swap(nil); endpoint != nil {
+				address = *endpoint
+			}
+			return dialFake(ctx, network, address)
+		}})
+		fleet.gateways[0].isDown.Store(true)
+		fullEndpoint.Store(&fleet.startGateway(admission.Config{IsFull: func() bool { return true }}).Endpoint)
+		c := fleet.conn.getConnection()
+		c.startWatch(causeRedirect)
+		c.startReattachment(fleet.conn.holder.Load())
+		fleet.gateways[0].adoptSession()
 	})
 }
