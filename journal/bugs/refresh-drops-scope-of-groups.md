@@ -6,6 +6,6 @@
 
 **Cause.** The client repeated the stated list, which narrowed the grant.
 
-**Fix.** A list that lacks a requested `groups` or `profile` is not saved, so the refresh has no `scope`, as in 0.2.0.
+**Fix.** A list that lacks a requested `groups`, `profile` or `email` is not saved, so the refresh has no `scope`, as in 0.2.0. The first fix missed `email`, on which `--oidc-group-claim email` depends. The independent test of the clients found that.
 
 **Test.** `TestRefreshDoesNotDropTheScopeOfTheGroups`.

@@ -6,7 +6,7 @@
 
 **Cause.** The refresh request had no `scope`. The broker expired the login for its missing claim, and the client discarded the reason because its file still called the token valid.
 
-**Fix.** The login's file keeps the granted scopes, and each refresh repeats them. After `invalid_scope` or `invalid_request` the client repeats the refresh without them. It saves no list that lacks a requested `openid`, `offline_access`, `groups` or `profile`, since that would narrow the grant. A broker's `permission_denied` marks the login as expired, so every command shows the reason.
+**Fix.** The login's file keeps the granted scopes, and each refresh repeats them. After `invalid_scope` or `invalid_request` the client repeats the refresh without them. It saves no list that lacks a requested `openid`, `offline_access`, `groups`, `profile` or `email`, since that would narrow the grant. A broker's `permission_denied` marks the login as expired, so every command shows the reason.
 
 **Limit.** A file of 0.2.0 has no scopes, and refreshes without them until the next `ovgate login`.
 

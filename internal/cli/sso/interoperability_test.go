@@ -246,7 +246,7 @@ func TestRefreshScopesAreTheGrantedOnes(t *testing.T) {
 
 func TestRefreshDoesNotDropTheScopeOfTheGroups(t *testing.T) {
 	token := (&oauth2.Token{}).WithExtra(url.Values{"scope": {"openid"}})
-	for scope, expected := range map[string]string{"groups": "", "profile": "", "email": "openid"} {
+	for scope, expected := range map[string]string{"groups": "", "profile": "", "email": "", "address": "openid"} {
 		if actual := strings.Join(selectRefreshScopes(token, []string{"openid", scope}), " "); actual != expected {
 			t.Errorf("an answer without scope %q gives %q, expected %q", scope, actual, expected)
 		}

@@ -227,7 +227,7 @@ func selectRefreshScopes(token *oauth2.Token, requested []string) []string {
 		return requested
 	}
 	granted := strings.Fields(stated)
-	for _, scope := range []string{oidc.ScopeOpenID, oidc.ScopeOfflineAccess, "groups", "profile"} {
+	for _, scope := range []string{oidc.ScopeOpenID, oidc.ScopeOfflineAccess, "groups", "profile", "email"} {
 		if slices.Contains(requested, scope) && !slices.Contains(granted, scope) {
 			return nil
 		}
