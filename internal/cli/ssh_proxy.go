@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"io"
 	"os"
 	"sync"
@@ -12,6 +13,9 @@ import (
 
 // disconnectTimeout limits the wait for a client to read its disconnect message and exit.
 const disconnectTimeout = 5 * time.Second
+
+var errClientHidden = errors.New("the ControlPath of a client in another PID namespace cannot be checked; " +
+	"run connect beside ssh, or set ControlPath none and omit --ssh-host")
 
 // sshProxy has the duties of connect as the ProxyCommand of an OpenSSH client. A nil value has none.
 type sshProxy struct {
@@ -25,13 +29,19 @@ type sshProxy struct {
 	reservations      []sshconfig.Reservation
 }
 
-// newSSHProxy returns nil unless an OpenSSH client has started this process.
+// newSSHProxy returns nil unless an OpenSSH client has started this process as its proxy, or may have.
 func (app *application) newSSHProxy() *sshProxy {
 	client, isFound := sshconfig.FindClient()
-	if !isFound {
+	querySettings := client.QuerySettings
+	switch stdin, _ := app.In.(*os.File); {
+	case isNullDevice(stdin):
+		return nil // That is the stdin of a "Match exec".
+	case !isFound && stdin == os.Stdin && sshconfig.IsClientHidden():
+		querySettings = func() ([]sshconfig.ClientSettings, error) { return nil, errClientHidden }
+	case !isFound:
 		return nil
 	}
-	proxy := &sshProxy{client: client, streams: app.Streams, getSettings: sync.OnceValues(client.QuerySettings), isStderrDiscarded: isNullDevice(app.Err)}
+	proxy := &sshProxy{client: client, streams: app.Streams, getSettings: sync.OnceValues(querySettings), isStderrDiscarded: isNullDevice(app.Err)}
 	go proxy.getSettings() //nolint:errcheck // beginSession gets the result.
 	if proxy.isStderrDiscarded {
 		app.Err = proxy

@@ -2,7 +2,9 @@ package sshconfig
 
 import (
 	"errors"
+	"io/fs"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -256,6 +258,28 @@ func TestFirstBlockReturnsToTheTop(t *testing.T) {
 	updated, _ := os.ReadFile(path)
 	if removed, err := RemoveBlocks(string(updated)); err != nil || removed != addedLines+"Host *\n"+original {
 		t.Errorf("the file without the blocks is %q with error %v, expected the user's lines and one Host line", removed, err)
+	}
+}
+
+func TestOnlyTheSocketsOfOneConfigurationAreRemoved(t *testing.T) {
+	t.Chdir(t.TempDir())
+	ownPrefix := ".ssh/" + formatDigest(3, "/own")
+	own, other, file := ownPrefix+"0", ".ssh/"+formatDigest(3, "/other")+"0", ownPrefix+".pub"
+	writeFile(t, file, "")
+	for _, path := range []string{own, other} {
+		listener, err := net.Listen("unix", path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+	}
+	if err := RemoveLegacySockets(".", "/own"); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{own, other, file} {
+		if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) != (path == own) {
+			t.Errorf("Lstat of %s returned %v, expected only %s to be missing", path, err, own)
+		}
 	}
 }
 

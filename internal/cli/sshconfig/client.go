@@ -20,7 +20,13 @@ type process struct {
 type Client struct{ process }
 
 // FindClient returns the nearest ancestor that runs ssh. A script may be between the two.
-func FindClient() (client Client, isFound bool) { return findClientFrom(os.Getppid()) }
+// A query of the settings is no client: it runs each "Match exec", and a further query from there would never end.
+func FindClient() (client Client, isFound bool) {
+	client, isFound = findClientFrom(os.Getppid())
+	return client, isFound && !client.isQuery()
+}
+
+func (client Client) isQuery() bool { return len(client.arguments) > 0 && client.arguments[0] == "-G" }
 
 // findClientFrom starts its search at the process id.
 func findClientFrom(id int) (client Client, isFound bool) {
@@ -73,8 +79,8 @@ func (client Client) QuerySettings() ([]ClientSettings, error) {
 	chain := []ClientSettings{settings}
 	for err == nil {
 		outer, isFound := findClientFrom(client.parentID)
-		// A master in the background has erased its arguments. The first argument -G marks our own query, which runs a "Match exec".
-		if !isFound || len(outer.arguments) == 0 || outer.arguments[0] == "" || outer.arguments[0] == "-G" {
+		// A master in the background has erased its arguments.
+		if !isFound || len(outer.arguments) == 0 || outer.arguments[0] == "" || outer.isQuery() {
 			break
 		}
 		client = outer
@@ -91,9 +97,29 @@ func isSocket(path string) bool {
 	return err == nil && info.Mode().Type() == os.ModeSocket
 }
 
+// isRereadable reports whether a query finds what the client has read at path, the value of its option -F.
+// The stdin of a ProxyCommand is a pipe, so every name of the client's stdin fails. The query reports a missing file.
+func isRereadable(path string) bool {
+	info, err := os.Stat(path)
+	return err != nil || info.Mode().IsRegular() || path == os.DevNull || path == "none"
+}
+
 // queryOwnSettings evaluates the client's command line and configuration.
 func (client Client) queryOwnSettings() (ClientSettings, error) {
-	settings, err := queryProgramSettings(client.executable, client.arguments)
+	arguments := client.arguments
+	if values := parseCommandLine(arguments); !isRereadable(values['F']) {
+		if values['S'] != "none" {
+			return ClientSettings{}, fmt.Errorf("the ControlPath in -F %s cannot be checked, expected a regular file or the option -S none", values['F'])
+		}
+		// -S outranks the file, in which a query could block.
+		arguments = slices.Clone(arguments)
+		for index, word := range arguments {
+			if prefix, hasPath := strings.CutSuffix(word, values['F']); hasPath {
+				arguments[index] = prefix + os.DevNull
+			}
+		}
+	}
+	settings, err := queryProgramSettings(client.executable, arguments)
 	if err != nil {
 		return ClientSettings{}, fmt.Errorf("read the ControlPath with %s -G: %w", client.executable, err)
 	}

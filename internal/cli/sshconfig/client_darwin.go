@@ -26,5 +26,8 @@ func readProcess(id int) (process, error) {
 	return process{id: id, parentID: int(info.Eproc.Ppid), executable: executable, arguments: words[1:count]}, nil
 }
 
+// IsClientHidden returns false, because only Linux has PID namespaces.
+func IsClientHidden() bool { return false }
+
 // WriteStderr drops the message, because macOS gives no access to another process's descriptors.
 func (Client) WriteStderr([]byte) {}

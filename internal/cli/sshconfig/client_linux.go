@@ -21,6 +21,26 @@ func readProcess(id int) (process, error) {
 	return result, errors.Join(executableErr, commandLineErr, statusErr, scanErr)
 }
 
+// IsClientHidden reports whether stdin is a pipe or a socket that the first process of this PID namespace, or one
+// that has entered it, has passed down. Its other end is outside the namespace, where FindClient cannot look.
+func IsClientHidden() bool {
+	stdin, err := os.Stdin.Stat()
+	if err != nil || stdin.Mode()&(os.ModeNamedPipe|os.ModeSocket) == 0 {
+		return false
+	}
+	ancestor := process{parentID: os.Getppid()}
+	if ancestor.parentID == 0 {
+		return true
+	}
+	for ancestor.parentID != 0 {
+		if ancestor, err = readProcess(ancestor.parentID); err != nil {
+			return false
+		}
+	}
+	inherited, err := os.Stat(fmt.Sprintf("/proc/%d/fd/0", ancestor.id))
+	return err == nil && os.SameFile(stdin, inherited)
+}
+
 // WriteStderr drops message if the client has exited, or if its stderr is a socket. It does not keep the stream open,
 // because a master connection outlives the command, whose caller may wait for the end of that stream.
 func (client Client) WriteStderr(message []byte) {

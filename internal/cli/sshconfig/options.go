@@ -1,6 +1,7 @@
 package sshconfig
 
 import (
+	"maps"
 	"os/exec"
 	"strconv"
 	"strings"
@@ -37,6 +38,16 @@ func parseOptions(arguments []string) (wordCount int, values map[byte]string) {
 		wordCount++
 	}
 	return wordCount, values
+}
+
+// parseCommandLine returns the last value of each option's letter, before or after the destination.
+func parseCommandLine(arguments []string) map[byte]string {
+	wordCount, values := parseOptions(arguments)
+	if wordCount < len(arguments) && arguments[wordCount] != "--" {
+		_, laterValues := parseOptions(arguments[wordCount+1:])
+		maps.Copy(values, laterValues)
+	}
+	return values
 }
 
 // CountAttempts returns the option ConnectionAttempts if the arguments that follow vm name it, or else 0.

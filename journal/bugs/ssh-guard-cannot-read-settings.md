@@ -1,0 +1,17 @@
+# ssh reaches the previous tenant's VM if the proxy cannot read its settings
+
+**Found by** the independent test of the clients. 0.2.0 has both cases of the wrong tenant, and not the recursion.
+
+**Symptom.** With `ControlMaster auto`, a command ran in the previous tenant's VM if ssh read its configuration from `-F /dev/stdin`, or if `connect --ssh-host` ran in its own PID namespace. A `Match exec` that ran `connect --ssh-host` recursed without end.
+
+**Cause.** The proxy finds ssh among its ancestors, and repeats its evaluation with `ssh -G`. That query read an empty stdin as the configuration. In a PID namespace there is no such ancestor, which the proxy took for a library without master connections. And it took its own query for a client.
+
+**Fix.** The proxy fails if `-F` names no regular file, unless `-S none` settles the question. It fails if it finds no ssh and its stdin is a pipe or socket of the namespace's topmost process, since the client is then outside. A query is no client, and a `connect` whose stdin is the null device is no proxy.
+
+To refuse whenever no ssh is found would end the use of paramiko and libssh, which run the same `ProxyCommand`. The client's identification string would tell them apart, but needs a read ahead of the relay. That was not built.
+
+**Cost.** Both uses fail also if the user shares no connections. docs/cli.md has the options that they need.
+
+**What remains.** From reading: `Include /dev/stdin`, a file that changes between the two evaluations, and a wrapper that copies the stream into another pipe inside the namespace.
+
+**Test.** `TestSSHProxyRefusesSettingsThatItCannotRead`.

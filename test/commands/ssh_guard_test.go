@@ -1,0 +1,46 @@
+package commands_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
+)
+
+func TestSSHProxyRefusesSettingsThatItCannotRead(t *testing.T) {
+	testenv.RequireProgram(t, harness.SSHDaemon)
+	cluster := startLinuxVM(t)
+	server, directory := cluster.StartSSHServer("Box"), t.TempDir()
+	content, err := os.ReadFile(server.ClientConfigFile)
+	check(t, err)
+	runSSH := func(stdin string, arguments ...string) error {
+		command := cluster.NewCommand("ssh", append(arguments, "true")...)
+		command.Stdin = strings.NewReader(stdin)
+		_, err := harness.Run(command)
+		return err
+	}
+	expectFailure(t, runSSH(string(content), "-F", "/dev/stdin", server.HostName), "-F /dev/stdin cannot be checked")
+	expectFailure(t, runSSH(string(content), server.HostName, "-TF/dev/stdin"), "-F /dev/stdin cannot be checked")
+	check(t, runSSH(string(content), "-F", "/dev/stdin", "-S", "none", server.HostName))
+
+	connect := fmt.Sprintf("%s connect --config %s --ssh-host Box", harness.GetBinary(t, "ovgate"), cluster.ConfigFile)
+	for _, proxy := range []string{connect + " %p", "sh -c '" + connect + " %p; true'"} {
+		option := "ProxyCommand=unshare --pid --fork --mount-proc " + proxy
+		expectFailure(t, runSSH("", "-F", server.ClientConfigFile, "-o", option, server.HostName), "another PID namespace cannot be checked")
+	}
+
+	// ssh and its proxy each evaluate the line, and so does a connect that takes itself for the proxy.
+	for producer, expectedCount := range map[string]int{"": 2, "true | ": 3} {
+		path, log := filepath.Join(directory, "config"), filepath.Join(t.TempDir(), "evaluations")
+		match := fmt.Sprintf("Match exec \"echo >> %s; test $(wc -l < %[1]s) -gt 5 || %s%s 22\"\n", log, producer, connect)
+		check(t, os.WriteFile(path, append([]byte(match+"Host *\n"), content...), 0o600))
+		check(t, runSSH("", "-F", path, server.HostName))
+		if evaluations, _ := os.ReadFile(log); len(evaluations) != expectedCount {
+			t.Errorf("%s was evaluated %d times, expected %d", match, len(evaluations), expectedCount)
+		}
+	}
+}
