@@ -17,6 +17,7 @@ func TestUnusualRuns(t *testing.T) {
 		{"paused guest after an agent restart", s.testPausedGuestAfterRestart},
 		{"withdrawal after a stop on the destination", func(t *testing.T) { s.testWithdrawalAfterStop(t, false) }},
 		{"withdrawal after a restart of the destination", func(t *testing.T) { s.testWithdrawalAfterStop(t, true) }},
+		{"new offer after a rollback", s.testOfferAfterRollback},
 		{"connection after the offer", s.testConnectionAfterOffer},
 		{"deletion on the source", s.testDeletionOnTheSource},
 		{"other process on the source", s.testOtherProcessOnTheSource},
@@ -60,6 +61,22 @@ func (s *scenario) testWithdrawalAfterStop(t *testing.T, restartsAgent bool) {
 	requireSuccess(t, source.host.newAgentCommand("withdraw", s.vmID))
 	source.execute(t, "cont", "")
 	s.requireOwner(t, source.host)
+	requireSuccess(t, s.newSSHCommand("true"))
+}
+
+// testOfferAfterRollback omits the withdraw. The source must outrank the discarded copy before its guest moves on.
+func (s *scenario) testOfferAfterRollback(t *testing.T) {
+	source, destination := s.guest, s.guest.prepareMigration(t, faultNone)
+	source.startBlackout(t, destination)
+	destination.host.waitForListing(t, "paused")
+	source.switchOver(t, "completed")
+	destination.host.waitForListing(t, "running")
+	destination.waitForResume(t)
+	killProcess(t, destination.pid)
+	source.execute(t, "cont", "")
+	requireSuccess(t, source.host.newAgentCommand("offer", s.vmID, "--to", destination.host.name+"="+destination.host.address+":6081"))
+	s.requireOwner(t, source.host)
+	requireSuccess(t, source.host.newAgentCommand("withdraw", s.vmID))
 	requireSuccess(t, s.newSSHCommand("true"))
 }
 

@@ -34,26 +34,47 @@ func (run guestRun) isForkOf(earlier guestRun) bool {
 // recordDeparture precedes the change of r.location to next.
 func (r *route) recordDeparture(next model.Location) {
 	if next.Generation != r.location.Generation {
+		// A placement does not tell a rollback from a migration back that this gateway has missed.
+		for _, leg := range slices.Clone(r.legs) {
+			if leg.isRelaying() && next.State != model.StateDeleted && leg.isAheadOf(next.Host.Endpoint) {
+				leg.failRolledBackSession()
+			}
+		}
 		// The epochs of two generations have no order.
-		r.formerRun = guestRun{}
+		r.formerRun, r.forkedEpochs = guestRun{}, nil
 		for _, leg := range r.legs {
 			leg.lastProgress = guestRun{}
 		}
 	} else if next.Host != r.location.Host && r.location.GetOwner() == r.location.Host.Name {
-		r.formerRun = newGuestRun(r.location)
+		run := newGuestRun(r.location)
+		if r.formerRun.host.IsValid() && run.isForkOf(r.formerRun) {
+			if r.forkedEpochs == nil {
+				r.forkedEpochs = map[netip.AddrPort]model.Epoch{}
+			}
+			r.forkedEpochs[r.formerRun.host] = r.formerRun.epoch
+		}
+		delete(r.forkedEpochs, run.host)
+		r.formerRun = run
 	}
+}
+
+// isAheadOf reports whether the connection has advanced in a fork of the guest's last known run on host.
+func (leg *guestLeg) isAheadOf(host netip.AddrPort) bool {
+	r := leg.route
+	switch host {
+	case r.location.Host.Endpoint:
+		return leg.lastProgress.isForkOf(newGuestRun(r.location))
+	case r.formerRun.host:
+		return leg.lastProgress.isForkOf(r.formerRun)
+	}
+	epoch, isForked := r.forkedEpochs[host]
+	return isForked && leg.lastProgress.isForkOf(guestRun{host, epoch})
 }
 
 // admitSegment reports whether the connection may take a segment of run, which differs from lastProgress, and updates that.
 func (leg *guestLeg) admitSegment(run guestRun, segment header.TCP) bool {
-	r := leg.route
-	isCurrentHost := run.host == r.location.Host.Endpoint
 	// The packet's own epoch does not tell a rollback from a later migration.
-	known := r.formerRun
-	if isCurrentHost {
-		known = newGuestRun(r.location)
-	}
-	if run.host == known.host && leg.lastProgress.isForkOf(known) {
+	if leg.isAheadOf(run.host) {
 		return false
 	}
 	isNewAck := segment.Flags().Contains(header.TCPFlagAck) && int32(segment.AckNumber()-leg.conn.GetProgress(leg.loop.now).Unacknowledged) > 0
@@ -71,8 +92,12 @@ func (r *route) failRolledBackSessions() {
 	for _, leg := range slices.Clone(r.legs) {
 		progress := leg.lastProgress
 		if leg.isRelaying() && progress.host != r.location.Host.Endpoint && progress.epoch >= r.location.WithdrawnEpoch && progress.epoch <= r.location.Epoch {
-			leg.session.resetLegs(ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET,
-				fmt.Sprintf("VM %s was rolled back to its state before a migration, and has lost data of this session", leg.session.getTarget().Name))
+			leg.failRolledBackSession()
 		}
 	}
+}
+
+func (leg *guestLeg) failRolledBackSession() {
+	leg.session.resetLegs(ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET,
+		fmt.Sprintf("VM %s was rolled back to its state before a migration, and has lost data of this session", leg.session.getTarget().Name))
 }

@@ -97,12 +97,48 @@ func TestLateSegmentOfAHandoffIsAccepted(t *testing.T) {
 	}
 }
 
-func TestPlacementAtALowerEpochKeepsTheSession(t *testing.T) {
-	guest := startMigratingGuest(t)
-	guest.announceRun(guest.destination, 1001, 0)
-	guest.sendSegment(guest.destination, 1001, header.TCPFlagAck|header.TCPFlagFin)
-	guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Generation: 1, Epoch: 2, State: model.StateRunning, Host: guest.source})
-	if !guest.sendSegment(guest.source, 2, header.TCPFlagAck) {
-		t.Error("the segment of the VM's host was dropped")
+func TestPlacementEndsOnlyASessionThatIsAheadOfItsHost(t *testing.T) {
+	const progress = header.TCPFlagAck | header.TCPFlagFin
+	for name, test := range map[string]struct {
+		destinationEpoch                                                       model.Epoch
+		destinationFlags                                                       header.TCPFlags
+		missesDestination, hasLeft, hasReturned, isOnThirdHost, isExpectedOpen bool
+	}{
+		"rollback":                          {destinationEpoch: 1001, destinationFlags: progress},
+		"rollback after a lost location":    {destinationEpoch: 1001, destinationFlags: progress, missesDestination: true},
+		"rollback of two migrations":        {destinationEpoch: 1001, destinationFlags: progress, hasLeft: true},
+		"after two migrations and a return": {destinationEpoch: 1001, destinationFlags: progress, hasLeft: true, hasReturned: true, isExpectedOpen: true},
+		"after two handoffs":                {destinationEpoch: 2, destinationFlags: progress, hasLeft: true, isExpectedOpen: true},
+		"rollback of an idle session":       {destinationEpoch: 1001, destinationFlags: header.TCPFlagAck, isExpectedOpen: true},
+		"after a migration back":            {destinationEpoch: 1001, destinationFlags: progress, hasReturned: true, isExpectedOpen: true},
+		"on a third host":                   {destinationEpoch: 1001, destinationFlags: progress, isOnThirdHost: true, isExpectedOpen: true},
+		"after a handoff":                   {destinationEpoch: 2, destinationFlags: progress, isExpectedOpen: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			guest := startMigratingGuest(t)
+			if !test.missesDestination {
+				guest.announceRun(guest.destination, test.destinationEpoch, 0)
+			}
+			guest.sendSegment(guest.destination, test.destinationEpoch, test.destinationFlags)
+			third := model.Host{Name: "third", Endpoint: netip.MustParseAddrPort("127.0.0.1:13")}
+			if test.hasLeft {
+				guest.announceRun(third, test.destinationEpoch+1, 0)
+				guest.sendSegment(third, test.destinationEpoch+1, test.destinationFlags)
+			}
+			if test.hasReturned {
+				guest.announceRun(guest.source, 2002, 0)
+			}
+			host := guest.source
+			if test.isOnThirdHost {
+				host = third
+			}
+			guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Generation: 1, Epoch: 2, State: model.StateRunning, Host: host})
+			if isOpen := guest.relay.machine.State() == session.Open; isOpen != test.isExpectedOpen {
+				t.Fatalf("isOpen is %t, expected %t", isOpen, test.isExpectedOpen)
+			}
+			if test.isExpectedOpen && !guest.sendSegment(host, 2, header.TCPFlagAck) {
+				t.Error("the segment of the VM's host was dropped")
+			}
+		})
 	}
 }

@@ -75,6 +75,8 @@ type Follower struct {
 	hasRun bool
 	// mayHaveRun is set once the follower has announced the guest, and from the start if an earlier agent may have.
 	mayHaveRun bool
+	// usedEpoch is the reserved epoch of the last offer under which the guest has stopped, or 0.
+	usedEpoch uint64
 }
 
 func (f *Follower) startGoroutinesLocked() {
@@ -281,6 +283,7 @@ func (f *Follower) pauseLocked() (err error) {
 	if f.connections, err = f.agent.PauseVM(f.ID, wire.DecodeHost(f.record.Destination)); err != nil {
 		return err
 	}
+	f.usedEpoch = f.record.ReservedEpoch
 	f.agent.SendConnections(f.ID, wire.DecodeHost(f.record.Destination), f.connections.Encode())
 	f.set.Logger.Info("QEMU guest has stopped", "vm", f.ID, "epoch", entry.Location.Epoch+1, "destination", f.record.Destination.Name)
 	return f.watchFramesLocked()

@@ -69,6 +69,12 @@ func (f *Follower) offerLocked(destination model.Host) ([]byte, error) {
 	if err := f.agent.UpdateTable(func(table *placement.Table, _ time.Time) error { return table.CheckDeparture("offer", f.ID) }); err != nil {
 		return nil, err
 	}
+	// The guest may have run on the earlier destination. The gateways must learn of that rollback before the guest moves on.
+	if f.usedEpoch == f.record.ReservedEpoch {
+		if err := f.withdrawLocked(); err != nil {
+			return nil, err
+		}
+	}
 	current, last := f.getEpochsLocked()
 	if err := f.changeRecordLocked(func(record *ovgatev1.QEMURecord) {
 		recordWithdrawal(record)
@@ -88,17 +94,17 @@ func (f *Follower) offerLocked(destination model.Host) ([]byte, error) {
 }
 
 // Withdraw makes the VM outrank the offer's destination from the time at which it runs here.
-func (f *Follower) Withdraw() error {
-	return f.runCommand(func() error {
-		if f.record.Destination == nil {
-			return nil
-		}
-		_, last := f.getEpochsLocked()
-		if err := f.changeRecordLocked(Epochs{Running: last + 1}.replaceOffer); err != nil || f.agent.GetEntry(f.ID).Role != placement.RoleRunning {
-			return err
-		}
-		return f.activateLocked("withdraw")
-	})
+func (f *Follower) Withdraw() error { return f.runCommand(f.withdrawLocked) }
+
+func (f *Follower) withdrawLocked() error {
+	if f.record.Destination == nil {
+		return nil
+	}
+	_, last := f.getEpochsLocked()
+	if err := f.changeRecordLocked(Epochs{Running: last + 1}.replaceOffer); err != nil || f.agent.GetEntry(f.ID).Role != placement.RoleRunning {
+		return err
+	}
+	return f.activateLocked("withdraw")
 }
 
 // Epochs describes a standing offer, which is one whose destination is not known yet.
