@@ -117,6 +117,10 @@ func (c *Conn) isAcceptable(in *incoming, now time.Duration) bool {
 
 func (c *Conn) handleSegment(in *incoming, now time.Duration) {
 	if c.timestamps.isEnabled && in.hasTimestamp && in.sequence.LessThanEq(c.receive.acknowledged) {
+		if c.repair != nil && subtractTimestamps(in.timestamp, c.timestamps.recent) < 0 {
+			// The guest's clock has stepped back at a resume. The repair would restore the value from before that.
+			c.repair.timestamp = in.timestamp
+		}
 		c.timestamps.recent, c.timestamps.validUntil = in.timestamp, now+timestampLifetime
 	}
 	previous := c.send.unacknowledged
