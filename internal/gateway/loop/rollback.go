@@ -100,4 +100,6 @@ func (r *route) failRolledBackSessions() {
 func (leg *guestLeg) failRolledBackSession() {
 	leg.session.resetLegs(ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET,
 		fmt.Sprintf("VM %s was rolled back to its state before a migration, and has lost data of this session", leg.session.getTarget().Name))
+	// The guest would ignore a tickle that acknowledges the discarded copy's data.
+	leg.hasTickleNumbers = false
 }

@@ -142,3 +142,24 @@ func TestPlacementEndsOnlyASessionThatIsAheadOfItsHost(t *testing.T) {
 		})
 	}
 }
+
+func TestRollbackDiscardsTheNumbersOfTheTickle(t *testing.T) {
+	guest := startMigratingGuest(t)
+	guest.announceRun(guest.destination, 1001, 0)
+	guest.sendSegment(guest.destination, 1001, header.TCPFlagAck|header.TCPFlagFin)
+	guest.announceRun(guest.source, 1002, 1001)
+	if guest.leg.conn != nil || guest.leg.route == nil || guest.leg.hasTickleNumbers {
+		t.Errorf("the leg has conn %p and route %p, and hasTickleNumbers is %t, expected only a route", guest.leg.conn, guest.leg.route, guest.leg.hasTickleNumbers)
+	}
+}
+
+func TestRollbackKeepsAnUnansweredDial(t *testing.T) {
+	guest := migratingGuest{fuzzLoop: newFuzzLoop(t)}
+	guest.relay, _ = guest.startSession(t)
+	guest.leg = guest.relay.guest
+	// The SYN has gone to the copy of the offer with epoch 1.
+	guest.announceRun(model.Host{Name: "source", Endpoint: netip.MustParseAddrPort("127.0.0.1:9")}, 2, 1)
+	if !guest.leg.isRelaying() {
+		t.Error("the dial has failed, expected it to continue on the source")
+	}
+}
