@@ -97,12 +97,69 @@ func TestLateSegmentOfAHandoffIsAccepted(t *testing.T) {
 	}
 }
 
-func TestPlacementAtALowerEpochKeepsTheSession(t *testing.T) {
+func TestPlacementEndsOnlyASessionThatIsAheadOfItsHost(t *testing.T) {
+	const progress = header.TCPFlagAck | header.TCPFlagFin
+	for name, test := range map[string]struct {
+		destinationEpoch                                                       model.Epoch
+		destinationFlags                                                       header.TCPFlags
+		missesDestination, hasLeft, hasReturned, isOnThirdHost, isExpectedOpen bool
+	}{
+		"rollback":                          {destinationEpoch: 1001, destinationFlags: progress},
+		"rollback after a lost location":    {destinationEpoch: 1001, destinationFlags: progress, missesDestination: true},
+		"rollback of two migrations":        {destinationEpoch: 1001, destinationFlags: progress, hasLeft: true},
+		"after two migrations and a return": {destinationEpoch: 1001, destinationFlags: progress, hasLeft: true, hasReturned: true, isExpectedOpen: true},
+		"after two handoffs":                {destinationEpoch: 2, destinationFlags: progress, hasLeft: true, isExpectedOpen: true},
+		"rollback of an idle session":       {destinationEpoch: 1001, destinationFlags: header.TCPFlagAck, isExpectedOpen: true},
+		"after a migration back":            {destinationEpoch: 1001, destinationFlags: progress, hasReturned: true, isExpectedOpen: true},
+		"on a third host":                   {destinationEpoch: 1001, destinationFlags: progress, isOnThirdHost: true, isExpectedOpen: true},
+		"after a handoff":                   {destinationEpoch: 2, destinationFlags: progress, isExpectedOpen: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			guest := startMigratingGuest(t)
+			if !test.missesDestination {
+				guest.announceRun(guest.destination, test.destinationEpoch, 0)
+			}
+			guest.sendSegment(guest.destination, test.destinationEpoch, test.destinationFlags)
+			third := model.Host{Name: "third", Endpoint: netip.MustParseAddrPort("127.0.0.1:13")}
+			if test.hasLeft {
+				guest.announceRun(third, test.destinationEpoch+1, 0)
+				guest.sendSegment(third, test.destinationEpoch+1, test.destinationFlags)
+			}
+			if test.hasReturned {
+				guest.announceRun(guest.source, 2002, 0)
+			}
+			host := guest.source
+			if test.isOnThirdHost {
+				host = third
+			}
+			guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Generation: 1, Epoch: 2, State: model.StateRunning, Host: host})
+			if isOpen := guest.relay.machine.State() == session.Open; isOpen != test.isExpectedOpen {
+				t.Fatalf("isOpen is %t, expected %t", isOpen, test.isExpectedOpen)
+			}
+			if test.isExpectedOpen && !guest.sendSegment(host, 2, header.TCPFlagAck) {
+				t.Error("the segment of the VM's host was dropped")
+			}
+		})
+	}
+}
+
+func TestRollbackDiscardsTheNumbersOfTheTickle(t *testing.T) {
 	guest := startMigratingGuest(t)
 	guest.announceRun(guest.destination, 1001, 0)
 	guest.sendSegment(guest.destination, 1001, header.TCPFlagAck|header.TCPFlagFin)
-	guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Generation: 1, Epoch: 2, State: model.StateRunning, Host: guest.source})
-	if !guest.sendSegment(guest.source, 2, header.TCPFlagAck) {
-		t.Error("the segment of the VM's host was dropped")
+	guest.announceRun(guest.source, 1002, 1001)
+	if guest.leg.conn != nil || guest.leg.route == nil || guest.leg.hasTickleNumbers {
+		t.Errorf("the leg has conn %p and route %p, and hasTickleNumbers is %t, expected only a route", guest.leg.conn, guest.leg.route, guest.leg.hasTickleNumbers)
+	}
+}
+
+func TestRollbackKeepsAnUnansweredDial(t *testing.T) {
+	guest := migratingGuest{fuzzLoop: newFuzzLoop(t)}
+	guest.relay, _ = guest.startSession(t)
+	guest.leg = guest.relay.guest
+	// The SYN has gone to the copy of the offer with epoch 1.
+	guest.announceRun(model.Host{Name: "source", Endpoint: netip.MustParseAddrPort("127.0.0.1:9")}, 2, 1)
+	if !guest.leg.isRelaying() {
+		t.Error("the dial has failed, expected it to continue on the source")
 	}
 }
