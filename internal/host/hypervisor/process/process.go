@@ -42,7 +42,8 @@ func Open(pid int) (*Process, error) {
 	stat, statErr := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
 	// A process that is alive after the read shows that the read did not see a successor.
-	if len(fields) <= startTimeIndex || process.HasExited() {
+	// Any other error than a missing file, such as a lack of descriptors, says nothing about the process.
+	if isMissing := statErr == nil && len(fields) <= startTimeIndex || errors.Is(statErr, os.ErrNotExist); isMissing || process.HasExited() {
 		statErr = errors.Join(statErr, unix.ESRCH)
 	}
 	if err := errors.Join(bootErr, statErr); err != nil {
