@@ -1,7 +1,9 @@
 package deployment
 
 import (
+	"cmp"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -34,8 +36,13 @@ func TestUpgradeAndRollBack(t *testing.T) {
 		}
 		s.waitForRows("host", func(listed row) string { return listed.Version }, version, version)
 	}
+	// A later release than 19bcf43 transfers its sessions, so no replaced process keeps draining.
+	transfersSessions := !strings.HasPrefix(cmp.Or(os.Getenv("OVGATE_TEST_OLD_REVISION"), "19bcf43"), "19bcf43")
 	waitForProcesses := func(descriptions ...string) {
 		t.Helper()
+		if transfersSessions {
+			descriptions = descriptions[len(descriptions)-1:]
+		}
 		var expected []string
 		for _, name := range gateways {
 			for _, description := range descriptions {
