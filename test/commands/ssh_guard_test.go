@@ -34,7 +34,7 @@ func TestSSHProxyRefusesSettingsThatItCannotRead(t *testing.T) {
 	}
 
 	// ssh and its proxy each evaluate the line, and so does a connect that takes itself for the proxy.
-	for producer, expectedCount := range map[string]int{"": 2, "true | ": 3} {
+	for producer, expectedCount := range map[string]int{"": 2, "true|": 3} {
 		path, log := filepath.Join(directory, "config"), filepath.Join(t.TempDir(), "evaluations")
 		match := fmt.Sprintf("Match exec \"echo >> %s; test $(wc -l < %[1]s) -gt 5 || %s%s 22\"\n", log, producer, connect)
 		check(t, os.WriteFile(path, append([]byte(match+"Host *\n"), content...), 0o600))
