@@ -16,8 +16,8 @@ import (
 // maxUnmarkedSize is the number of confirmed bytes that an agent may keep until the connection's next packet.
 const maxUnmarkedSize = 16 << 10
 
-// replayNoticeCount is the number of times that a successor without a guest leg tells the running VM's agent of its adoption.
-const replayNoticeCount = 4
+// noticeRepeatCount is the number of times that a successor without a guest leg repeats its notice to the running VM's agent.
+const noticeRepeatCount = 4
 
 var errStopped = errors.New("the event loop has stopped")
 
@@ -119,25 +119,29 @@ func (s *relay) sendReplayNotice(hasEnded bool) {
 	all, key := s.loop.transfers, s.holding.key
 	_, term := all.table.GetHolder(key)
 	notice := &ovgatev1.ReplayNotice{Connection: wire.EncodeConnectionKey(key.ConnectionKey), SessionId: uint64(key.Session), Term: uint32(term), HasEnded: hasEnded}
-	all.SendToHost(all.RefreshLocation(s.holding.target.Location).Host.Name,
-		&ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_SessionClaims{SessionClaims: &ovgatev1.SessionClaims{VmId: key.VM[:], ReplayNotice: notice}}})
+	message := &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_SessionClaims{SessionClaims: &ovgatev1.SessionClaims{VmId: key.VM[:], ReplayNotice: notice}}}
+	location := all.RefreshLocation(s.holding.target.Location)
+	all.SendToHost(location.Host.Name, message)
+	if owner := location.GetOwner(); owner != "" && owner != location.Host.Name {
+		all.SendToHost(owner, message) // The migration may be aborted.
+	}
 }
 
 // announceAdoption follows the adoption of a session without a guest leg.
 func (s *relay) announceAdoption() {
-	s.holding.protection.remainingNoticeCount = replayNoticeCount
-	s.repeatReplayNotice()
+	s.holding.protection.remainingNoticeCount = noticeRepeatCount
+	s.sendReplayNotice(false)
 }
 
-// repeatReplayNotice follows each heartbeat. A notice has no acknowledgment, and the host of a paused VM drops it.
+// repeatReplayNotice follows each heartbeat. A notice has no acknowledgment, and an agent holds one only for a minute of a pause.
 func (s *relay) repeatReplayNotice() {
 	if !s.mayFailOver() || s.holding.protection.remainingNoticeCount == 0 {
 		return
 	}
 	if s.loop.transfers.RefreshLocation(s.holding.target.Location).State == model.StateRunning {
 		s.holding.protection.remainingNoticeCount--
-		s.sendReplayNotice(false)
 	}
+	s.sendReplayNotice(false)
 }
 
 // addProgress completes the claims of the protected legs, and reports whether there are any.
