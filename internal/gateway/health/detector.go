@@ -17,6 +17,9 @@ const Interval = 500 * time.Millisecond
 // ReliefTime is the time for which a gateway holds its sessions' data after Detector.TakeLinkRelief.
 const ReliefTime = 6 * time.Second
 
+// ShapingPauseTime is the time for which a gateway leaves its link unshaped after Detector.TakeShapingPause. It covers a decision.
+const ShapingPauseTime = onsetCount * Interval
+
 const (
 	// No transfer gets through a link with reliefLossPercent. The probes of hosts that have just become
 	// unreachable show such a loss too, for up to reliefDelay after the decision.
@@ -120,6 +123,8 @@ type Detector struct {
 	holdTime                                 time.Duration
 	// nextRelief is the earliest time at which TakeLinkRelief reports true. lastRelief is the last one in this degradation, or 0.
 	nextRelief, lastRelief time.Duration
+	// nextShapingPause is the earliest time at which TakeShapingPause reports true.
+	nextShapingPause time.Duration
 	// healthyTraffic is a moving average of Sample.Traffic while there is no symptom.
 	healthyTraffic int
 	arrivalCount   uint64
@@ -190,6 +195,16 @@ func (detector *Detector) TakeLinkRelief(lossPercent int, lastCommit, now time.D
 		return false
 	}
 	detector.nextRelief, detector.lastRelief = now+reliefInterval, now
+	return true
+}
+
+// TakeShapingPause reports whether a gateway that shapes its link should pause that. Shaping would end a symptom
+// that has begun, and the sessions would stay on a faulty link.
+func (detector *Detector) TakeShapingPause(now time.Duration) bool {
+	if detector.reason != "" || !detector.HasSymptom() || now < detector.nextShapingPause {
+		return false
+	}
+	detector.nextShapingPause = now + reliefInterval
 	return true
 }
 

@@ -81,3 +81,26 @@ func TestEarlierSaturationExcusesNoRandomLoss(t *testing.T) {
 		t.Errorf("the reason is %q, expected %q", status.Reason, ReasonUnderlayLoss)
 	}
 }
+
+func TestShapingPausesOnlyForALinkThatMayBeFaulty(t *testing.T) {
+	const heavy = 100 * minSaturatingTraffic
+	for name, test := range map[string]struct {
+		input         Input
+		expectedCount int
+	}{
+		"light traffic":     {healthyInput, 0},
+		"symptom":           {Input{Sample: Sample{UnderlayLossPercent: 36, Traffic: heavy}, Peers: healthyInput.Peers}, 1},
+		"one tenant's load": {Input{Sample: Sample{UnderlayLossPercent: 36, Traffic: heavy}, TenantTraffic: heavy, Peers: healthyInput.Peers}, 0},
+	} {
+		var gateway testGateway
+		count := 0
+		for gateway.now < time.Minute {
+			if gateway.runFor(Interval, test.input); gateway.TakeShapingPause(gateway.now) {
+				count++
+			}
+		}
+		if count != test.expectedCount {
+			t.Errorf("%s: the shaping pauses %d times in a minute, expected %d", name, count, test.expectedCount)
+		}
+	}
+}

@@ -105,6 +105,14 @@ func (link *Link) joinEpisode(now time.Duration) uint64 {
 	return link.episode.Load()
 }
 
+// PauseShaping ends the episode, and starts none before the time end.
+func (link *Link) PauseShaping(end time.Duration) {
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	link.retryAt = max(link.retryAt, end)
+	link.episode.Store(0)
+}
+
 func (link *Link) addSample(sample linkSample, now time.Duration) {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
