@@ -127,8 +127,8 @@ func (monitor *healthMonitor) checkHealth() {
 		RecentlySaturated: input.WasRecentlySaturated,
 	})
 	monitor.applyStatus(status, input)
-	if now := monitor.getTime(); monitor.detector.TakeShapingPause(now) {
-		monitor.link.PauseShaping(now + health.ShapingPauseTime)
+	if monitor.detector.NeedsShapingPause(input) {
+		monitor.link.PauseShaping(monitor.getTime() + health.ShapingPauseTime)
 	}
 	if now := monitor.getTime(); status.Reason != "" && monitor.hasMovableSessions() && monitor.detector.TakeLinkRelief(input.UnderlayLossPercent, monitor.planner.getCommitTime(), now) {
 		slog.Warn("holding the sessions' data, so that their transfers get through the link", "duration", health.ReliefTime)

@@ -17,8 +17,8 @@ const Interval = 500 * time.Millisecond
 // ReliefTime is the time for which a gateway holds its sessions' data after Detector.TakeLinkRelief.
 const ReliefTime = 6 * time.Second
 
-// ShapingPauseTime is the time for which a gateway leaves its link unshaped after Detector.TakeShapingPause. It covers a decision.
-const ShapingPauseTime = onsetCount * Interval
+// ShapingPauseTime is the time for which a result of Detector.NeedsShapingPause holds. It reaches beyond the next Update.
+const ShapingPauseTime = 3 * Interval / 2
 
 const (
 	// No transfer gets through a link with reliefLossPercent. The probes of hosts that have just become
@@ -123,8 +123,6 @@ type Detector struct {
 	holdTime                                 time.Duration
 	// nextRelief is the earliest time at which TakeLinkRelief reports true. lastRelief is the last one in this degradation, or 0.
 	nextRelief, lastRelief time.Duration
-	// nextShapingPause is the earliest time at which TakeShapingPause reports true.
-	nextShapingPause time.Duration
 	// healthyTraffic is a moving average of Sample.Traffic while there is no symptom.
 	healthyTraffic int
 	arrivalCount   uint64
@@ -198,14 +196,11 @@ func (detector *Detector) TakeLinkRelief(lossPercent int, lastCommit, now time.D
 	return true
 }
 
-// TakeShapingPause reports whether a gateway that shapes its link should pause that. Shaping would end a symptom
-// that has begun, and the sessions would stay on a faulty link.
-func (detector *Detector) TakeShapingPause(now time.Duration) bool {
-	if detector.reason != "" || !detector.HasSymptom() || now < detector.nextShapingPause {
-		return false
-	}
-	detector.nextShapingPause = now + reliefInterval
-	return true
+// NeedsShapingPause reports whether a queue on the link would be a fault's, from which the sessions can move away.
+// Shaping would remove that queue, and keep them here. It follows Update with the same input.
+func (detector *Detector) NeedsShapingPause(input Input) bool {
+	hasSuccessors := input.hasMajority(func(Sample) bool { return true })
+	return detector.reason == "" && hasSuccessors && (detector.HasSymptom() || input.Traffic < minSaturatingTraffic)
 }
 
 // findSymptom returns the first respect in which the gateway is far worse than its peers.

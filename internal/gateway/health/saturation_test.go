@@ -84,23 +84,22 @@ func TestEarlierSaturationExcusesNoRandomLoss(t *testing.T) {
 
 func TestShapingPausesOnlyForALinkThatMayBeFaulty(t *testing.T) {
 	const heavy = 100 * minSaturatingTraffic
+	lossy := Sample{UnderlayLossPercent: 36, Traffic: heavy}
 	for name, test := range map[string]struct {
-		input         Input
-		expectedCount int
+		input    Input
+		duration time.Duration
+		expected bool
 	}{
-		"light traffic":     {healthyInput, 0},
-		"symptom":           {Input{Sample: Sample{UnderlayLossPercent: 36, Traffic: heavy}, Peers: healthyInput.Peers}, 1},
-		"one tenant's load": {Input{Sample: Sample{UnderlayLossPercent: 36, Traffic: heavy}, TenantTraffic: heavy, Peers: healthyInput.Peers}, 0},
+		"little traffic":                {healthyInput, time.Minute, true},
+		"little traffic without a peer": {Input{}, time.Minute, false},
+		"much traffic":                  {Input{Sample: Sample{Traffic: heavy}, Peers: healthyInput.Peers}, time.Minute, false},
+		"symptom":                       {Input{Sample: lossy, Peers: healthyInput.Peers}, time.Second, true},
+		"degraded":                      {lossyInput, time.Minute, false},
+		"one tenant's load":             {Input{Sample: lossy, TenantTraffic: heavy, Peers: healthyInput.Peers}, time.Second, false},
 	} {
 		var gateway testGateway
-		count := 0
-		for gateway.now < time.Minute {
-			if gateway.runFor(Interval, test.input); gateway.TakeShapingPause(gateway.now) {
-				count++
-			}
-		}
-		if count != test.expectedCount {
-			t.Errorf("%s: the shaping pauses %d times in a minute, expected %d", name, count, test.expectedCount)
+		if gateway.runFor(test.duration, test.input); gateway.NeedsShapingPause(test.input) != test.expected {
+			t.Errorf("%s: NeedsShapingPause is %t, expected %t", name, !test.expected, test.expected)
 		}
 	}
 }
