@@ -110,7 +110,8 @@ func (prober *Prober) wasSaturatedWithin(period time.Duration) bool {
 func (prober *Prober) ReviewPeers(peers []Peer, now time.Duration) {
 	lossyCount := 0
 	for _, peer := range peers {
-		if !peer.IsDegraded && !(peer.WasRecentlySaturated && prober.WasRecentlySaturated()) && peer.UnderlayLossPercent >= minLossPercent {
+		sharesSaturation := peer.WasRecentlySaturated && prober.WasRecentlySaturated()
+		if !peer.IsDegraded && !sharesSaturation && peer.UnderlayLossPercent >= minLossPercent {
 			lossyCount++
 		}
 	}
