@@ -12,6 +12,6 @@
 
 The links then drained at different times. The last gateway compared itself with peers that had just recovered, became degraded, and saturated them again with its sessions.
 
-**Fix.** The handshake's ACK is repeated only after a receipt has followed it. A retransmission that has crossed its ACK gets no answer. A link with a queue sends no bursts, and its gateway does not count a peer that had a queue in the last minute. [link-shaping.md](../link-shaping.md#a-zones-loss) has the numbers, and what remains.
+**Fix.** The handshake's ACK is repeated only after a receipt has followed it. A retransmission that has crossed its ACK gets no answer. A gateway whose link has a queue does not count a peer that had one in the last minute, and then sends no bursts. [link-shaping.md](../link-shaping.md#a-zones-loss) has the numbers, and what remains.
 
 **Tests.** `tcp.TestHandshakeAckIsNotRepeatedWhileItIsInTransit`, `tcp.TestRetransmissionThatCrossesItsAckGetsNoSecondOne` and `health.TestLastOfSeveralSaturatedLinksIsNotDegraded`.

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/ovgate/ovgate/internal/model"
@@ -39,11 +40,11 @@ type probe struct {
 // It is not safe for concurrent use.
 type Prober struct {
 	// probes is in the order of sending. The last one has lastNonce, and the first reviewedCount have passed their timeout.
-	probes                []probe
-	lastNonce             uint64
-	reviewedCount         int
-	lastRound, burstUntil time.Duration
-	isLossShared          bool
+	probes                         []probe
+	lastNonce                      uint64
+	reviewedCount                  int
+	lastRound, burstUntil          time.Duration
+	isLossShared, hasSaturatedPeer bool
 	// lowestDelay is that of the answers since delayWindowStart, or 0. baseDelay is 0 before the first.
 	delayWindowStart, lowestDelay, baseDelay time.Duration
 	// saturatedAt is 0, or the end of the last lossWindow that showed a queue.
@@ -73,8 +74,8 @@ func (prober *Prober) StartRound(now time.Duration) int {
 		prober.probes, prober.reviewedCount = prober.probes[1:], prober.reviewedCount-1
 	}
 	switch {
-	// A burst would lengthen the queue that has caused the loss.
-	case now >= prober.burstUntil || prober.IsSaturated():
+	// A burst would lengthen the queue that has caused the loss, and can decide nothing if the peers have one too.
+	case now >= prober.burstUntil || prober.IsSaturated() && prober.hasSaturatedPeer:
 		return 1
 	case prober.isLossShared:
 		return sharedBurstSize
@@ -109,6 +110,7 @@ func (prober *Prober) wasSaturatedWithin(period time.Duration) bool {
 // of several peers have loss, no comparison can succeed, and the bursts are smaller, since the hosts may be overloaded.
 func (prober *Prober) ReviewPeers(peers []Peer, now time.Duration) {
 	lossyCount := 0
+	prober.hasSaturatedPeer = slices.ContainsFunc(peers, func(peer Peer) bool { return peer.WasRecentlySaturated })
 	for _, peer := range peers {
 		sharesSaturation := peer.WasRecentlySaturated && prober.WasRecentlySaturated()
 		if !peer.IsDegraded && !sharesSaturation && peer.UnderlayLossPercent >= minLossPercent {
