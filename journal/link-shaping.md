@@ -37,6 +37,7 @@ Wrong guesses:
 - **That sent bytes measure an upload.** They include the excess, so a decrease left it above the link. Acknowledged bytes count instead.
 - **That two segments can always pass.** In simulation, 40 streams that wrote one segment at a time were never limited.
 - **That shaping and degradation are independent.** The limit removed the queue of a link of 6 Mbit/s before the probes showed it, and its sessions stayed: in 3 of 3 runs with four downloads, and for a minute in 1 of 5 with twenty. A pause after 2.5 s did not help, probably because BBR had found the rate by then. A gateway with healthy peers now shapes only from the traffic that a working link carries.
+- **That a link with a queue needs no probe bursts.** Without them and without the limit, the four downloads moved after 20 s in one run and not within 50 s in another. Bursts now stop only if a peer has a queue too. Twenty downloads then finished in 9 to 12 s in six runs. **Four still move late or not at all:** after 23 s and not within 100 s, against 9 to 11 s in three runs before. The cause is not traced. One sample showed a queue of about 100 ms there, so the sessions are slow and do not stall.
 
 A longer route looks like a queue, so an episode is an experiment that ends if less traffic does not lower the delay. In `TestLongerRouteCostsLittleTraffic`, streams fall less than 1.5 s behind. A floor of half the traffic for every delay made that over 2 s. No real route was changed.
 
@@ -70,6 +71,7 @@ Six gateways have links of 1,000 packets a second with queues of 1 s, at half of
 | That, and no comparison with a recently saturated peer | 51 | 5.0; 3.3 | No |
 | Those, and no repeated ACKs | 44, 44, 43 | 5.4, 5.3, 4.8; at most 3.4 | No |
 | All changes, with the client's of the same time | 49, 39, 51 | 4.9, 6.5, 4.6; at most 3.3 | No |
+| Bursts stop only if a peer has a queue too: chosen | 51, 48 | 4.6, 4.9; at most 3.3 | No |
 
 No session of a live gateway ended in any of these runs. In the run that was read, the first loss now stalls no session. One gateway's loss in four passed three of three runs both before and after, with resets within 4.6 and 4.3 s.
 
