@@ -78,3 +78,7 @@ No session of a live gateway ended in any of these runs. In the run that was rea
 **Clients' resets miss 5 s on nearly full links.** With 1,300 users on four gateways, ordinary traffic needs about all of the three remaining links. No session was lost, the guests were reset after 3.4 s and the last client after 6.5 s. An idle client needs 4.3 s on an empty link. Its queries alone exceed the witnesses' spare rate, and a FIFO that the gateway does not own lets no answer pass them. After the third loss, about 40% of a link's input is the queries and handshakes of clients whose heartbeats are late.
 
 Rejected on paper: refusing or holding new handshakes on a queue. A client then tries three gateways, which costs as many packets as one session, and brokers would learn of it only after the burst. Pacing a degraded gateway's transfers was not needed, and would slow the escape from a real fault.
+
+## Cost without saturation
+
+An unshaped path adds a few comparisons for each packet. In two alternating pairs of `make bench`, round trips per CPU-second were 22,359 and 22,622 before, and 21,721 and 23,767 after. A download had 4.06 and 4.72 Gbit/s before, and 4.45 and 4.89 after. A shaped path takes one lock of the gateway for each segment, which was not measured on a fast link.
