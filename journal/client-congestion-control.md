@@ -9,7 +9,8 @@ The independent test of the system's limits put hundreds of separate clients beh
 Each `Client` has one pacer (`client/pacer.go`), which outlasts watches and dials.
 
 - **Latency.** A datagram's answer counts for 4 s, also after its watch. TCP handshakes and exchanges are samples too. If a SYN may have been repeated, the kernel's round trip counts [until the next answer](bugs/handshake-across-an-outage-delays-polls.md). A sample decays to zero within four times its value, and the newest counts for at least 5 s plus its value. An outage yields no sample.
-- **Two timeouts.** Polls and the replacement of a silent connection follow the highest recent sample. The witnesses' rounds and the searches follow the newest request that has an answer, so that [one late node](bugs/restarted-witnesses-delay-a-reset.md) delays no reset. The query at the verdict's expected time never waits.
+- **Two timeouts.** Polls and the replacement of a silent connection also follow their own gateway's newest sample. The highest of any node [stopped them after a freeze](bugs/extended-clusters-fail-beside-others.md). The witnesses' rounds and the searches follow the newest request that has an answer, so that [one late node](bugs/restarted-witnesses-delay-a-reset.md) delays no reset. The query at the verdict's expected time never waits.
+- **Lag.** Timers that are late [count as congestion](bugs/failovers-on-a-shared-core-are-lost.md).
 - **Budgets** for each incarnation: eight witnesses and then one a second, and the [earlier budget](queries-on-a-shared-link.md) for TCP. That now also applies behind a proxy. Only one dial of each kind repeats its SYN.
 - **No query beside a reattachment.** The gateway's first answer cancels the pending TCP queries, and postpones the witnesses by 2.5 s. A connection that is only silent gets 375 ms before the first witness, and 500 ms before the first poll.
 
@@ -53,9 +54,9 @@ What single changes gained, in one run each:
 
 Admission by the SYN was the wrong guess. The RST for an abandoned connection waits in the queue, so the broker repeats its SYN-ACK, and each draws another RST. Three abandoned connections cost more than a whole dial. Without any hedge, one silent broker after a gateway's crash could fail a `Dial`, so the slower variant stays.
 
-Without a sign of a stampede the step is 2 s, so that a `Dial` outlasts a short outage.
+Without a sign of a stampede the limit [stays at 2 s](bugs/dial-waits-after-the-brokers-return.md).
 
-With pooled connections, 1,176 of 1,500 had reconnected after 60 s. Each idle connection sends an HTTP/2 ping every 5 s, which by arithmetic takes half of these links. Without pings it was 1,496. They stay, because a management call has no other timeout.
+With pooled connections, 1,176 of 1,500 had reconnected after 60 s. Each idle connection sends an HTTP/2 ping every 5 s, which by arithmetic takes half of these links. Without pings it was 1,496. Only a client that uses the management API still sends them, because those calls have no other timeout.
 
 ## A zone's loss is not fixed
 
@@ -72,12 +73,47 @@ Pacing those transfers is the next thing to try. The kernel's round trip of the 
 - After a late answer, a session can continue up to twice that latency after its network's return. That ends within 5 s plus the latency, or four times the latency.
 - A lost NAT mapping is noticed 250 ms later.
 - An unanswered datagram holds a descriptor for 4 s instead of 1 s.
-- While no broker answers, a `Dial` waits for up to 30 s, and fails at its own timeout.
+- While the brokers' answers are late, a `Dial` waits for up to 30 s, and fails at its own timeout.
 
-## Clients that share one core are not fixed
+## Clients that share one core: the first attempt
 
-5,000 users with failover share one core, and need 10 s of it. In the one complete run, on a core that other work used too, 2,506 sessions were lost and 1,767 still waited after 75 s. The clients sent 2,500 to 3,500 queries a second throughout, probably for the search after each failed handshake. The prototype lost none, and it scaled the handshakes' timeouts. That was tried, together with later hedges during the brokers' backoff. Four of four runs then did not open the 5,000 sessions in time, against none of two without. The cause was not traced, and both changes were undone.
+5,000 users with failover share one core, and need 10 s of it. In the one complete run, on a core that other work used too, 2,506 sessions were lost and 1,767 still waited after 75 s. The clients sent 2,500 to 3,500 queries a second throughout, probably for the search after each failed handshake. The prototype lost none, and it scaled the handshakes' timeouts. That was tried, together with later hedges during the brokers' backoff. Four of four runs then did not open the 5,000 sessions in time, against none of two without. The cause was not traced, and both changes were undone. [The fix](bugs/failovers-on-a-shared-core-are-lost.md) came later.
 
 ## After the merge with the other fixes
 
 One run each, on six cores while the machine's load was about 100: the outages of 760 and of 300 users ended after 8 and 2.5 s. The NAT's reset of 1,000 users took 11.5 s and lost two sessions. The 1,500 dials took 57 s. A gateway at its descriptor limit lost 113 of 3,470 sessions, and none without that limit.
+
+## Second round
+
+Five cores, while other work kept the machine's load between 55 and 160. Each figure is one run. Earlier versions of this round are in parentheses.
+
+| Case | Goal | Result |
+| --- | --- | --- |
+| 760 users, outage of 5 s | 6 s | 7 s (7, 8 s) |
+| 300 users, outage of 5 s, one uplink | 3 s | 2.5 s (2.5 s) |
+| 1,000 users, reset by a NAT | None lost, 3.5 s | None lost, 3.0 s (3.0 s) |
+| 1,000 failovers, one uplink | 11 s | None lost, 9.6 s (9.6 s) |
+| 5,000 failovers, one core | None lost | None lost, 27 and 32 s ([earlier](bugs/failovers-on-a-shared-core-are-lost.md)) |
+| 1,500 dials, fresh connections | 20 s | 27 s (27, 23 s) |
+| The same with a queue of 200 ms | | (17 s) |
+| 1,500 dials, pooled connections | 20 s | 29 s (60, 48, 46, 30 s) |
+| 3,470 sessions, reset at a descriptor limit | None lost | None lost, 6.2 s (7.8, 7.8, 5.4 s) |
+
+What single changes gained, in one run each:
+
+| Change | Case | Before | After |
+| --- | --- | --- | --- |
+| No pings on idle pooled connections | 1,500 pooled dials | 1,176 in 60 s | All in 60 s |
+| During a backoff, prefer a broker with a pooled connection | The same | 60 s | 48 s |
+| During a stampede, no immediate repeat on new connections | The same | 48 s | 46 s |
+| Up to four datagrams in a backoff, whose prompt answer ends it | The same | 46 s | 30 s |
+| The same | 1,500 fresh dials | 27 s | 23 s, but 27 s in a later run |
+| Repeat a refused reattachment at the gateway's delay, without a poll | 3,470 sessions at a descriptor limit | 7.8, 7.8 s | 5.4 s |
+
+The tests are `TestOnlyManagementConnectionsSendPings`, `TestStampedeReusesAPooledConnection`, `TestOnlyAPromptProbeEndsTheBackoff` and `TestRefusedReattachmentIsRepeatedAfterItsRetryDelay`. The third change has none.
+
+**The remaining distance of the dials.** The first requests arrive at 500 a second, and the links serve 150. The queues are full within seconds, and stay so for about 12 s. Fresh dials then complete at about 100 a second at best, since the kernels repeat SYNs and segments that are only queued. Pooled ones complete almost none from the 10th to the 20th second: their handshakes outlast their requests, and each failure leaves up to two. Once the queues have drained, the rest take about 5 s.
+
+A probe before the first request would keep the queue short, by arithmetic for 17 s in total. It was not built. A probe that ends a wait can only shorten a dial. One that starts a wait would fail dials behind a user's own long queue, and on busy cores.
+
+**The remaining distance of the outage** is as above: the 1,700 queries and 1,400 SYNs a second in the first seconds precede any sample, and the links drop 3,200 packets a second. The script samples once a second.

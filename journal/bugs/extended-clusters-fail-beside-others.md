@@ -23,9 +23,9 @@ The histories of that run were not kept. The causes below come from new runs wit
 | `Upgrades`, beside a second cluster | 27 stalls, up to 3.7 s | Passes; longest 1.8 s |
 | `Policy`, beside a second cluster | Passes; longest 1.0 s | |
 | `DisturbedFailover`, beside a second cluster | | Passes; longest 1.0 s |
-| All three, four clusters at once; timers late by up to 1.3 s | 30 to 92 stalls each, up to 6.6 s; one session lost | FOUR |
+| All three, four clusters at once; timers late by up to 1.3 s | 30 to 92 stalls each, up to 6.6 s; one session lost | 15 to 41 stalls each, up to 5.5 s; none lost |
 
-In the longest remaining stall, the TLS handshake and the Attach frame took 1.4 s under the race detector.
+In the stall of 1.8 s, the TLS handshake and the Attach frame took 1.4 s under the race detector. The stalls of the last row were not traced: each cluster had 1.25 cores there, and needs two.
 
 **State.** The five clusters still need `-extended`. `test/promises` and `test/published` run alone, so that neither measures the other's load.
 

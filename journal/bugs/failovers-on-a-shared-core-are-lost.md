@@ -20,7 +20,7 @@
 | Before | 2,593 | 48 s | 40 s |
 | The first three rules | 0, 773 | 27, 42 s | 19, 31 s |
 | With the fourth, by the lag alone | 0 | 27 s | 22 s |
-| With the fourth | CPURUNS |
+| With the fourth | 0, 0 | 27, 32 s | 21, 24 s |
 
 In a variant of the script with counters, the fourth rule, by the lag alone, cut the failed handshakes from 3,300 to 1,760.
 
