@@ -1,4 +1,6 @@
-# One limit for each tenant on a saturated link
+# One limit for each tenant on a saturated link (reverted)
+
+**The limit is not in the product.** It is commits e2247a8c, 24e52b96, 14dcbd06, 3e266e89 and 81d4a1a5, and [the last section](#why-it-was-reverted) says why they were undone. The fixes for a zone's loss remain. Its last two rows were measured with the limit.
 
 ## Problem
 
@@ -82,3 +84,11 @@ Rejected on paper: refusing or holding new handshakes on a queue. A client then 
 ## Cost without saturation
 
 An unshaped path adds a few comparisons for each packet. In two alternating pairs of `make bench`, round trips per CPU-second were 22,359 and 22,622 before, and 21,721 and 23,767 after. A download had 4.06 and 4.72 Gbit/s before, and 4.45 and 4.89 after. A shaped path takes one lock of the gateway for each segment, which was not measured on a fast link.
+
+## Why it was reverted
+
+It broke the main promise on a link that was not saturated. A hot VM's longest stall, on a path with 3 ms of delay and 2 ms of jitter, rose from 0.81 s to 12.1 s, and was 0.75 s with only the start of episodes disabled. On an idle machine it was 5.4 s, 5.1 s and without end. One [run at full size](fleet-scale.md#seventh-series) had a hot VM's answers wait 41 s, which may be the same.
+
+Reordering counted as loss, and three late receipts began an episode. One late epoch at a resume then took the rate from traffic that the applications limited, and the episode never ended. Only a few dozen sessions stalled, always toward the client. So a flow that waits for a window update and has no turn (`IsBacklogOptional`) is a further suspect. The limit also doubled the slowest frame at 70% of the packet rate.
+
+Another attempt should start from those commits, with that hot VM as its first test ([hot-vm-resume.md](hot-vm-resume.md)).

@@ -127,9 +127,6 @@ func (monitor *healthMonitor) checkHealth() {
 		RecentlySaturated: input.WasRecentlySaturated,
 	})
 	monitor.applyStatus(status, input)
-	if monitor.detector.NeedsShapingPause(input) {
-		monitor.link.PauseShaping(monitor.getTime() + health.ShapingPauseTime)
-	}
 	if now := monitor.getTime(); status.Reason != "" && monitor.hasMovableSessions() && monitor.detector.TakeLinkRelief(input.UnderlayLossPercent, monitor.planner.getCommitTime(), now) {
 		slog.Warn("holding the sessions' data, so that their transfers get through the link", "duration", health.ReliefTime)
 		for _, eventLoop := range monitor.loops {

@@ -1,4 +1,4 @@
-# One tenant's downloads stopped another tenant's sessions on a saturated gateway link
+# One tenant's downloads stop another tenant's sessions on a saturated gateway link (open)
 
 **Found by** the independent test of the system's limits.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The guests' windows added up to 40 times the link's queue, which stayed full and dropped 1,600 packets a second. Tenants took turns only while a path's window was full. Pacing needed 16 delayed paths, and gave each connection the same rate, whatever its tenant.
 
-**Fix.** While receipts show a queue, [all tenants have one limit](../link-shaping.md) for bulk traffic, which the delay controls.
+**Attempt.** [One limit for all tenants](../link-shaping.md), which the delay controls, ended this in three of three runs. It was reverted, because it stalled sessions for seconds on links without saturation.
 
-**Tests.** `path.TestTenantsShareASaturatedLinkWithoutAQueue` and `failures.TestDownloadsLeaveNoQueueOnAGatewaysLink`.
+**Test.** `load/saturated_gateway_link.py` in `test/knownbugs` is the expected failure.

@@ -68,7 +68,7 @@ func (x *transfer) ReservePacket(size int) []byte {
 
 func (x *transfer) OnData(data []byte) {
 	x.missingSize -= len(data)
-	x.flow.HandleData(len(data))
+	x.flow.HandleData()
 	x.endpoint.GrantWindow(len(data))
 }
 

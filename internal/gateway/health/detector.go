@@ -17,9 +17,6 @@ const Interval = 500 * time.Millisecond
 // ReliefTime is the time for which a gateway holds its sessions' data after Detector.TakeLinkRelief.
 const ReliefTime = 6 * time.Second
 
-// ShapingPauseTime is the time for which a result of Detector.NeedsShapingPause holds. It reaches beyond the next Update.
-const ShapingPauseTime = 3 * Interval / 2
-
 const (
 	// No transfer gets through a link with reliefLossPercent. The probes of hosts that have just become
 	// unreachable show such a loss too, for up to reliefDelay after the decision.
@@ -194,13 +191,6 @@ func (detector *Detector) TakeLinkRelief(lossPercent int, lastCommit, now time.D
 	}
 	detector.nextRelief, detector.lastRelief = now+reliefInterval, now
 	return true
-}
-
-// NeedsShapingPause reports whether a queue on the link would be a fault's, from which the sessions can move away.
-// Shaping would remove that queue, and keep them here. It follows Update with the same input.
-func (detector *Detector) NeedsShapingPause(input Input) bool {
-	hasSuccessors := input.hasMajority(func(Sample) bool { return true })
-	return detector.reason == "" && hasSuccessors && (detector.HasSymptom() || input.Traffic < minSaturatingTraffic)
 }
 
 // findSymptom returns the first respect in which the gateway is far worse than its peers.

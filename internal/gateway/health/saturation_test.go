@@ -81,25 +81,3 @@ func TestEarlierSaturationExcusesNoRandomLoss(t *testing.T) {
 		t.Errorf("the reason is %q, expected %q", status.Reason, ReasonUnderlayLoss)
 	}
 }
-
-func TestShapingPausesOnlyForALinkThatMayBeFaulty(t *testing.T) {
-	const heavy = 100 * minSaturatingTraffic
-	lossy := Sample{UnderlayLossPercent: 36, Traffic: heavy}
-	for name, test := range map[string]struct {
-		input    Input
-		duration time.Duration
-		expected bool
-	}{
-		"little traffic":                {healthyInput, time.Minute, true},
-		"little traffic without a peer": {Input{}, time.Minute, false},
-		"much traffic":                  {Input{Sample: Sample{Traffic: heavy}, Peers: healthyInput.Peers}, time.Minute, false},
-		"symptom":                       {Input{Sample: lossy, Peers: healthyInput.Peers}, time.Second, true},
-		"degraded":                      {lossyInput, time.Minute, false},
-		"one tenant's load":             {Input{Sample: lossy, TenantTraffic: heavy, Peers: healthyInput.Peers}, time.Second, false},
-	} {
-		var gateway testGateway
-		if gateway.runFor(test.duration, test.input); gateway.NeedsShapingPause(test.input) != test.expected {
-			t.Errorf("%s: NeedsShapingPause is %t, expected %t", name, !test.expected, test.expected)
-		}
-	}
-}

@@ -21,7 +21,6 @@ import (
 	"github.com/ovgate/ovgate/internal/cluster/pki"
 	"github.com/ovgate/ovgate/internal/gateway/clientleg"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
-	"github.com/ovgate/ovgate/internal/gateway/path"
 	"github.com/ovgate/ovgate/internal/gateway/session"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
@@ -91,7 +90,7 @@ func newFuzzLoop(t testing.TB) fuzzLoop {
 	peer := &fuzzPeer{}
 	loop, err := New(Config{
 		Gateway: peer, LoopCount: 1, Incarnation: fuzzHeader.Incarnation, IngressAddress: fuzzIngress, Socket: socket, MTU: 1500,
-		Limits: &session.Limits{ClientTimeout: time.Hour, ReattachTimeout: time.Hour}, Attachments: NewAttachments(), Counts: &Counts{}, Link: &path.Link{}, Metrics: NewMetrics(prometheus.NewRegistry()),
+		Limits: &session.Limits{ClientTimeout: time.Hour, ReattachTimeout: time.Hour}, Attachments: NewAttachments(), Counts: &Counts{}, Metrics: NewMetrics(prometheus.NewRegistry()),
 	})
 	requireSuccess(t, err)
 	t.Cleanup(loop.closeDescriptors)

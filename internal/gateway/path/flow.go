@@ -48,12 +48,8 @@ type Flow struct {
 	// pipeSize and the segment sizes are those of the latest tcp.Status.
 	pipeSize                            int32
 	sendSegmentSize, receiveSegmentSize uint16
-	// linkTurnCost is the turn that the Link has given the flow, and prepaidSize the open window that it has charged.
-	linkTurnCost, prepaidSize int32
-	// hasShapedData means that the flow's last data on a shaped path was more than an interactive message, so the next needs a turn.
-	awaitsLinkTurn, hasShapedData bool
-	isQueued                      [classCount]bool
-	hasTimer, hasPacingTimer      bool
+	isQueued                            [classCount]bool
+	hasTimer, hasPacingTimer            bool
 	// isOvertaken means that the guest answers other flows' later data, but not this one's. That data is in no queue.
 	isOvertaken bool
 	// IsTransferable may be set after Open. Scheduler.HoldFlows would only stall a session that cannot move.
@@ -121,21 +117,12 @@ func (flow *Flow) transmitWithin(dataCost, updateCost int) {
 	case flow.getPacingInterval() > 0:
 		dataCost, updateCost = min(dataCost, pacedTurnCost), min(updateCost, pacedTurnCost)
 	}
-	isShaped, hasLinkTurn := path.IsShaped(), flow.linkTurnCost > 0
-	if isShaped {
-		dataCost, updateCost = flow.limitToLinkTurn(dataCost, updateCost)
-	} else {
-		flow.linkTurnCost, flow.prepaidSize = 0, 0 // The next episode has charged neither.
-	}
 	start := path.window.sentPosition
 	status := flow.conn.Transmit(tcp.Allowance{
 		DataSize:        convertToSize(dataCost, int(flow.sendSegmentSize)),
 		WindowIncrement: convertToSize(updateCost, int(flow.receiveSegmentSize)),
 		IsPreloadFull:   flow.vm.isPreloadFull(),
 	})
-	if isShaped {
-		flow.chargeTransmission(&status, int(path.window.sentPosition-start), dataCost > 0 || updateCost > 0)
-	}
 	if path.window.sentPosition != start {
 		if status.HasSentNewData && !status.HasBacklog && int(path.window.sentPosition-start) < status.SendSegmentSize {
 			flow.smallMessageAt = now
@@ -147,9 +134,6 @@ func (flow *Flow) transmitWithin(dataCost, updateCost int) {
 		if dataCost > 0 {
 			flow.lastTurnAt = now
 		}
-	}
-	if status.HasLoss {
-		path.shaping.lostAt = now
 	}
 	flow.recordData(&status)
 	if status.WindowIncrement > 0 {
@@ -166,9 +150,6 @@ func (flow *Flow) transmitWithin(dataCost, updateCost int) {
 	case !status.HasBacklog:
 	case now < flow.getNextTurnTime():
 		flow.startPacingTimer()
-	case isShaped && status.IsBacklogOptional:
-	case isShaped && flow.linkTurnCost == 0 && (dataCost > 0 || flow.hasShapedData || status.BacklogSize == 0):
-		flow.awaitLinkTurn(hasLinkTurn)
 	case status.BacklogSize > 0 && convertToCost(status.BacklogSize+status.OutstandingSize, status.SendSegmentSize) <= quantum/4:
 		flow.enqueue(classSparse)
 	default:
@@ -244,9 +225,6 @@ func (flow *Flow) HandleAck(size int) {
 	vm := flow.vm
 	vm.answeredSentAt, vm.probingFlow = max(vm.answeredSentAt, flow.oldestSentAt), nil
 	flow.isOvertaken, flow.timedOutSentAt = false, 0
-	if vm.path.IsShaped() {
-		flow.countDelivery(size, 0, int(flow.sendSegmentSize))
-	}
 	if flow.markedSize > 0 {
 		flow.markedSize = max(0, flow.markedSize-int32(size))
 		if flow.markedSize == 0 {
@@ -265,11 +243,8 @@ func (flow *Flow) HandleAck(size int) {
 	vm.requestTurn()
 }
 
-// HandleData takes the arrival of size new bytes or a FIN, which answers the flow's window updates.
-func (flow *Flow) HandleData(size int) {
-	if flow.vm.path.IsShaped() {
-		flow.chargeArrival(size)
-	}
+// HandleData takes the arrival of new data or a FIN, which answers the flow's window updates.
+func (flow *Flow) HandleData() {
 	if flow.updateCost > 0 {
 		flow.endUpdate()
 	}

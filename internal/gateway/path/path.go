@@ -25,7 +25,6 @@ type Path struct {
 	mtu       mtuSearch
 	prober
 	congestion congestion
-	shaping    shaping
 	tenants    map[string]*tenant
 	turns      roundRobin[*tenant]
 	// isReady is set while the path is in Scheduler.ready, or is being served.

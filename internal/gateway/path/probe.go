@@ -174,7 +174,6 @@ func (path *Path) HandleReceipt(receipt Receipt) {
 	path.minRoundTrip = min(path.minRoundTrip, sample)
 	path.smoothedRoundTrip += (sample - path.smoothedRoundTrip) / 4
 	path.measureCongestion(receipt)
-	path.reportLinkDelay(receipt)
 	path.applyReceipt(receipt, min(roundTrip-path.minRoundTrip, receipt.BusyTime))
 	path.advanceMTUSearch(receipt)
 	path.confirmDelay()

@@ -6,7 +6,6 @@
 //	Flow.Submit        a connection has output; it sends at once if nothing waits and both windows have space
 //	VM                 otherwise it waits here, behind the window that the guest's answers free
 //	Path               whose window the agent's receipts free, and which serves tenants, then VMs, in turn
-//	Link               while the gateway's link is saturated, bulk output first waits here for its tenant's rate
 //	Scheduler.Serve    gives the turns for which the windows have space
 //
 // Both windows count cost: an estimate of the work that packets cause, in units of one payload byte.
@@ -54,16 +53,11 @@ type Scheduler struct {
 	linkQueue                    linkQueue
 	// holdEnd is the argument of HoldFlows.
 	holdEnd atomic.Int64
-	link    *Link
-	// linkBacklogs is by tenant. Each of them is in readyBacklogs or has a timer.
-	linkBacklogs  map[string]*linkBacklog
-	readyBacklogs fifo[*linkBacklog]
-	linkProbeAt   time.Duration
 }
 
 // NewScheduler returns a Scheduler without paths. getTime returns a positive monotonic time.
 func NewScheduler(getTime func() time.Duration) *Scheduler {
-	scheduler := &Scheduler{getTime: getTime, timers: timerwheel.New(time.Millisecond), link: &Link{}, linkBacklogs: map[string]*linkBacklog{}}
+	scheduler := &Scheduler{getTime: getTime, timers: timerwheel.New(time.Millisecond)}
 	scheduler.SetFleetLoopCount(1)
 	return scheduler
 }
@@ -83,14 +77,8 @@ func (scheduler *Scheduler) RunTimers() { scheduler.timers.Advance(scheduler.get
 // Serve lets waiting flows send, as far as the windows allow. It returns the time at which
 // RunTimers and Serve are due again, or zero for never.
 func (scheduler *Scheduler) Serve() time.Duration {
-	for {
-		switch {
-		case !scheduler.ready.isEmpty():
-			scheduler.ready.pop().serveTenants()
-		case !scheduler.readyBacklogs.isEmpty():
-			scheduler.readyBacklogs.pop().serveFlows()
-		default:
-			return scheduler.timers.GetDeadline()
-		}
+	for !scheduler.ready.isEmpty() {
+		scheduler.ready.pop().serveTenants()
 	}
+	return scheduler.timers.GetDeadline()
 }

@@ -146,7 +146,7 @@ func (s *script) addConns(vm *VM, count int, template testConn) (conns []*testCo
 // answerConns acts as a guest that acknowledges all data, and uses all window updates.
 func answerConns(conns []*testConn) {
 	for _, conn := range conns {
-		conn.HandleData(0)
+		conn.HandleData()
 		if conn.pipeSize > 0 {
 			conn.HandleAck(conn.pipeSize)
 			conn.pipeSize = 0

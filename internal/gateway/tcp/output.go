@@ -33,10 +33,6 @@ type Status struct {
 	WindowIncrement int
 	// IsGuestBacklogged means that the guest's last segment was full or has filled the window, and no guestTimerRepair holds it back.
 	IsGuestBacklogged bool
-	// IsBacklogOptional means that the backlog is only a window update, for a guest that is not backlogged.
-	IsBacklogOptional bool
-	// HasLoss means that a segment of either direction is missing.
-	HasLoss bool
 
 	// SendSegmentSize is the MSS, and ReceiveSegmentSize the mean payload of the guest's recent segments.
 	SendSegmentSize, ReceiveSegmentSize int
@@ -84,9 +80,7 @@ func (c *Conn) flushSynchronized(allowance Allowance, now time.Duration, status 
 	if c.isHoldingAck() {
 		isRepeatDue = c.repair.isDue
 	}
-	isRequired := status.HasBacklog || isRepeatDue
-	status.HasBacklog, status.HasLoss = isRequired || receive.credit > 0, receive.reassembly != nil || send.isRecovering
-	status.IsBacklogOptional = !isRequired && !receive.isGuestBacklogged && int32(receive.getWindow()) >= 2*send.mss
+	status.HasBacklog = status.HasBacklog || isRepeatDue || receive.credit > 0
 }
 
 func (s *sender) describeData(status *Status) {

@@ -92,14 +92,6 @@ func (c *Conn) ShrinkWindow(decrement int) bool {
 	return true
 }
 
-// ReduceInitialWindow makes all but two segments of the window wait for an Allowance. Only Owner.OnConnected may call it.
-func (c *Conn) ReduceInitialWindow() {
-	r := &c.receive
-	decrement := max(0, InitialWindow-2*c.send.mss-WindowUnit)
-	r.credit += decrement
-	r.edge -= seqnum.Value(decrement)
-}
-
 // openWindow moves the right edge by the credit, within limit, and returns the distance.
 func (c *Conn) openWindow(limit int) int {
 	r := &c.receive
