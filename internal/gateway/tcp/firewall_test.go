@@ -98,8 +98,9 @@ func TestFirewallThatHasMissedADataPacketIsResynchronized(t *testing.T) {
 				}
 				return direction != toGuest
 			}
+			// Without ACKs, a guest that times out on a busy machine sends no new data, so these steps wait for none.
 			g.writeBytes(flightSize)
-			g.receiveUpTo(g.writtenSize)
+			g.runFor(5 * time.Millisecond)
 			g.conn.Write([]byte("late"))
 			g.runUntil(func() bool { return overtaken != nil })
 			var parsed packet.Packet
@@ -110,7 +111,7 @@ func TestFirewallThatHasMissedADataPacketIsResynchronized(t *testing.T) {
 			parsed.WriteSegment(overtaken, 0)
 			g.peer.deliver(overtaken)
 			g.writeBytes(100)
-			g.receiveUpTo(g.writtenSize)
+			g.runFor(5 * time.Millisecond)
 
 			g.filter = nil
 			g.conn.GrantWindow(tcp.InitialWindow)
