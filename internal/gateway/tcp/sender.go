@@ -102,6 +102,10 @@ func (s *sender) handleAck(in *incoming, hasSACK bool, now time.Duration) int {
 		s.probeCount = 0
 		return 0
 	}
+	// Without SACK, only a recovery repeats the segments behind the one that a probe has repaired.
+	if !hasSACK && s.probeCount > 1 && count > 0 && count <= s.mss && in.acknowledgment != s.next {
+		s.enterRecovery()
+	}
 	if count > 0 {
 		s.advanceUnacknowledged(in.acknowledgment, now)
 	}
