@@ -40,6 +40,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [failures-workload.md](failures-workload.md) | `failures.yaml` on one machine |
 | [fallback-tickets.md](fallback-tickets.md) | Fallback tickets and the first reply |
 | [fault-injection.md](fault-injection.md) | Injecting partitions and machine loss |
+| [final-replay-records.md](final-replay-records.md) | Carrying replay records through restarts and QEMU migrations |
 | [fleet-cost.md](fleet-cost.md) | A gateway's costs that follow the fleet's size |
 | [fleet-on-one-machine.md](fleet-on-one-machine.md) | `gentrix.yaml` on one machine |
 | [fleet-scale.md](fleet-scale.md) | The whole fleet on separate machines |
@@ -65,6 +66,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [isolation-tests.md](isolation-tests.md) | Testing coverage, isolation, clocks and disks on real processes |
 | [large-ring-pool.md](large-ring-pool.md) | Pooling large queue buffers |
 | [libvirt.md](libvirt.md) | Following stock libvirt domains |
+| [link-shaping.md](link-shaping.md) | One limit for each tenant on a saturated link (reverted) |
 | [linux-guest-timers.md](linux-guest-timers.md) | A Linux guest's own timers after a pause |
 | [liveness.md](liveness.md) | Liveness and control messages |
 | [load-generator.md](load-generator.md) | The load generator and its records |
@@ -105,6 +107,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [reboot-safety.md](reboot-safety.md) | Deciding that a host may reboot |
 | [receive-livelock.md](receive-livelock.md) | An overloaded loop must read before it retransmits |
 | [redirects.md](redirects.md) | Following a session to another gateway |
+| [repair-on-long-routes.md](repair-on-long-routes.md) | The repair of a guest's timers on long routes |
 | [request-limits.md](request-limits.md) | What one caller can make a node hold |
 | [restore-confirmation.md](restore-confirmation.md) | A restored store waits for its confirmation |
 | [resume-frames.md](resume-frames.md) | Fewer frames at a resume, and the window after a move |

@@ -30,9 +30,11 @@
 | [client-tests-need-fast-handshakes.md](client-tests-need-fast-handshakes.md) | Three client tests depended on fast handshakes |
 | [close-record-of-failed-over-session.md](close-record-of-failed-over-session.md) | A lost gateway writes `session_close` for sessions that continue by failover |
 | [close-stalls-http-transport.md](close-stalls-http-transport.md) | With net/http, one paused VM stalled the requests to every VM |
+| [closed-guest-survives-one-failover.md](closed-guest-survives-one-failover.md) | A session whose guest has closed survives only one failover, and none after a transfer during a pause |
 | [closed-port-drops-syns-during-upgrade.md](closed-port-drops-syns-during-upgrade.md) | A port that closed during an upgrade in place dropped SYNs |
 | [closed-program-upload-has-no-timeout.md](closed-program-upload-has-no-timeout.md) | A guest that only writes to a closed program is never reset |
 | [closed-sender-starved-of-credit.md](closed-sender-starved-of-credit.md) | A closed sender's upload was lost between two credits |
+| [closed-session-cannot-fail-over-with-older-peers.md](closed-session-cannot-fail-over-with-older-peers.md) | A closed session cannot fail over with a client or agent of 0.2.0 |
 | [closed-session-cannot-fail-over.md](closed-session-cannot-fail-over.md) | After `Close`, a session whose guest writes cannot fail over, and its upload is cut off |
 | [coalescing-hides-corruption.md](coalescing-hides-corruption.md) | The agent hid corrupted bytes from the TCP checksum |
 | [commands-stay-on-control-node-without-reports.md](commands-stay-on-control-node-without-reports.md) | `gateway drain --wait` does not return, and `status` reports an outage, at a control node without the gateways' reports |
@@ -50,9 +52,11 @@
 | [control-path-too-long.md](control-path-too-long.md) | The scoped `ControlPath` could be too long |
 | [cookie-request-before-unread-abort.md](cookie-request-before-unread-abort.md) | A request is read twice before the agent has read the guest's abort |
 | [cookie-request-repeats.md](cookie-request-repeats.md) | A guest with SYN cookies read one request several times |
+| [cookies-on-a-published-port.md](cookies-on-a-published-port.md) | A full SYN queue on a published port repeats, shortens or hangs streams |
 | [copied-hint-takes-handshakes.md](copied-hint-takes-handshakes.md) | A copied hint took all of a tenant's handshakes |
 | [create-store-leaves-files-to-root.md](create-store-leaves-files-to-root.md) | After `ovgated create-store`, a control node with its own user does not start |
 | [cut-off-gateway-keeps-publication.md](cut-off-gateway-keeps-publication.md) | A gateway without the control plane kept admitting published clients |
+| [cut-off-successor-keeps-its-client.md](cut-off-successor-keeps-its-client.md) | A successor that is cut off from the VM's host keeps its client until the failover has expired |
 | [damaged-record-ignored.md](damaged-record-ignored.md) | A record that did not decode was ignored |
 | [damaged-replica-spreads.md](damaged-replica-spreads.md) | One damaged disk destroyed or changed all three replicas |
 | [damaged-revision-changes-outcome.md](damaged-revision-changes-outcome.md) | A damaged revision made one member skip a confirmed write |
@@ -72,10 +76,12 @@
 | [device-login-ends-at-failed-poll.md](device-login-ends-at-failed-poll.md) | One failed poll ends a device login |
 | [device-login-without-pkce.md](device-login-without-pkce.md) | A device login fails if the provider enforces PKCE |
 | [dial-returns-to-dead-offer.md](dial-returns-to-dead-offer.md) | A dial spent its time on a dead gateway with void tickets |
+| [dial-waits-after-the-brokers-return.md](dial-waits-after-the-brokers-return.md) | A dial takes up to 30 s after a long silence of the brokers has ended |
 | [docs-contradictions.md](docs-contradictions.md) | The documentation contradicted itself |
 | [domain-restored-paused.md](domain-restored-paused.md) | A domain that was restored paused was never attached |
 | [download-cut-off-after-failure.md](download-cut-off-after-failure.md) | A complete download was cut off 30 s after a failure |
 | [download-lost-after-guest-close.md](download-lost-after-guest-close.md) | A migration truncated a download that its guest had closed |
+| [downloads-stop-another-tenant.md](downloads-stop-another-tenant.md) | One tenant's downloads stop another tenant's sessions on a saturated gateway link (open) |
 | [drain-in-short-outage.md](drain-in-short-outage.md) | A drain during a short outage was reported as `gateway_lost` |
 | [drain-of-losing-side.md](drain-of-losing-side.md) | A drain did not hold on a partition's losing side |
 | [draining-gateway-hides-unheard-host.md](draining-gateway-hides-unheard-host.md) | `status` has no problem while only a draining gateway hears a host |
@@ -97,11 +103,16 @@
 | [expired-token-audit-names-nobody.md](expired-token-audit-names-nobody.md) | The audit record of a request with an expired token named nobody |
 | [extended-clusters-fail-beside-others.md](extended-clusters-fail-beside-others.md) | Three extended clusters fail in a full test run (open) |
 | [external-restore-unnoticed.md](external-restore-unnoticed.md) | A quick restore of an external etcd went unnoticed |
+| [failed-read-taken-for-exit.md](failed-read-taken-for-exit.md) | An agent takes a running QEMU guest for exited (partly fixed) |
 | [failed-session-holds-up-drain.md](failed-session-holds-up-drain.md) | A vanished client held up a drain beyond the client timeout |
 | [failed-start-closes-public-ports.md](failed-start-closes-public-ports.md) | A gateway in a restart loop closed the other's public ports |
 | [failover-after-transfer-during-pause.md](failover-after-transfer-during-pause.md) | A session that moves during its VM's pause cannot fail over |
+| [failover-fails-after-restart-or-qemu-migration.md](failover-fails-after-restart-or-qemu-migration.md) | A failover fails after an agent's restart or a QEMU or libvirt migration |
 | [failover-read-timed-out.md](failover-read-timed-out.md) | Downloads with failover were lost over a long route, or if there were many |
+| [failover-refused-by-a-stale-feed.md](failover-refused-by-a-stale-feed.md) | Gateways refuse failovers for 2 s when their control node loses its peers |
 | [failover-waits-at-successor-without-host.md](failover-waits-at-successor-without-host.md) | A failover waits 8 s at a gateway that does not reach the VM's host |
+| [failover-waits-for-a-lost-first-choice.md](failover-waits-for-a-lost-first-choice.md) | A failover waits up to 8 s if the client's first choice is lost too |
+| [failovers-on-a-shared-core-are-lost.md](failovers-on-a-shared-core-are-lost.md) | Half of 5,000 failovers on one core are lost |
 | [failure-workloads-break-promises.md](failure-workloads-break-promises.md) | The failure workloads break promises on one machine |
 | [false-address-change.md](false-address-change.md) | A NAT with several addresses caused a false "address has changed" |
 | [faulty-external-member.md](faulty-external-member.md) | One faulty member of an external etcd stopped a broker, or most writes |
@@ -126,6 +137,7 @@
 | [frozen-broker-old-report.md](frozen-broker-old-report.md) | A frozen broker took an old report for a new one |
 | [full-gateway-evicts-reattachments.md](full-gateway-evicts-reattachments.md) | A gateway that is full by its descriptor limit evicts its own sessions' reattachments |
 | [full-store-refuses-writes.md](full-store-refuses-writes.md) | Tenants filled the store, which then refused all writes permanently |
+| [full-window-of-an-older-gateway-gets-no-steps.md](full-window-of-an-older-gateway-gets-no-steps.md) | A session from a gateway of 0.2.0 can lose a closed server's reply while its reader is stopped |
 | [gateway-drops-proof-of-ca-replacement.md](gateway-drops-proof-of-ca-replacement.md) | A client that sleeps through two replacements of the CA sometimes cannot reattach |
 | [groups-need-profile-scope.md](groups-need-profile-scope.md) | A provider that sends groups for the scope profile admits nobody |
 | [guest-backoff-not-repaired.md](guest-backoff-not-repaired.md) | A default Linux guest waited for its backed-off timer |
@@ -175,6 +187,7 @@
 | [leftover-source-ends-a-running-vm.md](leftover-source-ends-a-running-vm.md) | Destroying the source's leftover copy ends a VM that runs on the destination |
 | [less-strict-checks.md](less-strict-checks.md) | Failures were answered in the simulator, a test and the checkers |
 | [libvirt-test-races-the-agents.md](libvirt-test-races-the-agents.md) | TestLibvirt raced the agents |
+| [link-shaping-stalls-a-hot-vm.md](link-shaping-stalls-a-hot-vm.md) | Link shaping stalls a hot VM's answers on a path that reorders |
 | [listed-witnesses-lost.md](listed-witnesses-lost.md) | A client hung if its five witnesses failed with its gateway |
 | [listener-closed-in-handshake.md](listener-closed-in-handshake.md) | A listener that closed during a handshake left its client hanging |
 | [login-after-ca-replacement.md](login-after-ca-replacement.md) | `login` refused valid tokens after a replacement of the CA |
@@ -216,11 +229,13 @@
 | [outage-saturates-the-fleets-links.md](outage-saturates-the-fleets-links.md) | After an outage of the clients' network, the fleet's links stayed saturated |
 | [paced-backlog-after-migration.md](paced-backlog-after-migration.md) | Pacing held back the backlog of a migration |
 | [partial-tenant-deletion-unavailable.md](partial-tenant-deletion-unavailable.md) | A partial tenant deletion answered `unavailable` |
+| [pause-cancels-the-repair-after-an-outage.md](pause-cancels-the-repair-after-an-outage.md) | A short pause just after an agent's outage stalled sessions for 13 s |
 | [paused-guest-disowned.md](paused-guest-disowned.md) | The status called a paused guest missing |
 | [paused-start-keeps-id.md](paused-start-keeps-id.md) | A paused start keeps the ID of a crashed run |
 | [paused-vm-without-coverage.md](paused-vm-without-coverage.md) | A paused VM counted as covered although its host was unheard |
 | [peer-process-counts-as-replacement.md](peer-process-counts-as-replacement.md) | A client took the other process of an upgrade in place for its gateway's replacement |
 | [placement-keeps-old-signature.md](placement-keeps-old-signature.md) | A restored store refused the placements of a replaced signer |
+| [placement-splices-a-stream.md](placement-splices-a-stream.md) | After a rollback with `vm place` or a new offer, a session delivers a spliced stream and exits with 0 |
 | [pool-cancel-request-is-lost.md](pool-cancel-request-is-lost.md) | With pgx over `DialContext`, a canceled statement ran on and committed |
 | [port-uses-lost-with-gateways.md](port-uses-lost-with-gateways.md) | A public port lost its quarantine if no gateway process outlived a restore |
 | [post-copy-with-a-used-offer.md](post-copy-with-a-used-offer.md) | A post-copy migration stalled until its end if the source had not replaced the offer |
@@ -228,6 +243,7 @@
 | [probe-after-snapshot-revert.md](probe-after-snapshot-revert.md) | A reverted guest read a probe's zero byte, and its session hung |
 | [probe-matches-a-cookie.md](probe-matches-a-cookie.md) | A probe after a guest's FIN opened another socket |
 | [probe-shifts-cookie-stream.md](probe-shifts-cookie-stream.md) | A tail loss probe removed the first byte of a request |
+| [probes-repair-one-segment-each.md](probes-repair-one-segment-each.md) | An upload to a guest without SACK crawls after a lost flight |
 | [proxy-truncated-download.md](proxy-truncated-download.md) | Behind a proxy, a half-closed download lost its end |
 | [published-client-timeout-is-late.md](published-client-timeout-is-late.md) | A published client's timeout comes a tenth late |
 | [published-client-without-reset.md](published-client-without-reset.md) | Partly open: a published client got no reset after a long absence, or after a SYN flood |
@@ -262,6 +278,7 @@
 | [removal-of-former-control-loses-migrations.md](removal-of-former-control-loses-migrations.md) | After a restore on new control nodes, the removal of the old ones leaves migrated VMs unreachable |
 | [removal-takes-the-majority.md](removal-takes-the-majority.md) | A forced removal took the store's majority away |
 | [removed-control-node-stays-in-use.md](removed-control-node-stays-in-use.md) | A removed control node of an external etcd stayed in use |
+| [removed-gateway-takes-a-failover.md](removed-gateway-takes-a-failover.md) | The key of a removed gateway can take a client's stream in a failover or a search |
 | [removed-node-still-writes.md](removed-node-still-writes.md) | A removed gateway registered again |
 | [reordered-syns.md](reordered-syns.md) | Reordered SYNs stalled a handshake with an idle Linux listener |
 | [reordering-collapses-uploads.md](reordering-collapses-uploads.md) | Reordering collapsed the gateway's congestion window |
@@ -280,6 +297,7 @@
 | [reset-after-a-local-handshake.md](reset-after-a-local-handshake.md) | A published client on the gateway's machine was reset after its handshake (open) |
 | [reset-during-upgrade-in-place.md](reset-during-upgrade-in-place.md) | A connection reset during an upgrade in place ended sessions that the new process had |
 | [reset-from-a-middlebox.md](reset-from-a-middlebox.md) | Any RST counted as proof of a reset |
+| [reset-waits-for-a-search-on-a-slow-route.md](reset-waits-for-a-search-on-a-slow-route.md) | A reset takes 5.2 s at a round trip of 0.9 s |
 | [resetter-without-descriptors.md](resetter-without-descriptors.md) | A backup without a free descriptor never reset a lost gateway's clients |
 | [restarted-agent-drops-queue.md](restarted-agent-drops-queue.md) | A restarted agent dropped the frames that a guest had queued |
 | [restarted-witnesses-delay-a-reset.md](restarted-witnesses-delay-a-reset.md) | Restarted witnesses delayed a reset by a second each |
@@ -307,8 +325,13 @@
 | [revocation-misses-descendants-of-former-address.md](revocation-misses-descendants-of-former-address.md) | `user revoke` deletes a login under a former address, but not the tokens that it created |
 | [revocation-succeeds-unconfirmed.md](revocation-succeeds-unconfirmed.md) | A revocation reported success while a gateway kept the sessions |
 | [revoked-offer-needs-source.md](revoked-offer-needs-source.md) | The revocation of an offer broke `virsh migrate --xml` without the source's agent |
+| [rollback-fails-a-dial.md](rollback-fails-a-dial.md) | A rollback fails a dial that no guest has answered |
+| [rollback-leaves-the-guest-open.md](rollback-leaves-the-guest-open.md) | A rollback resets the client, and leaves the guest's connection open for 10 minutes |
 | [rollback-splices-a-stream.md](rollback-splices-a-stream.md) | After a rollback with `withdraw`, a session delivers a spliced stream and exits with 0 |
+| [rollback-stalls-an-idle-session.md](rollback-stalls-an-idle-session.md) | After a rollback, an idle session stalls for as long as its guest ran on the destination |
+| [sack-block-hides-the-guests-answer.md](sack-block-hides-the-guests-answer.md) | A guest without D-SACK stalled for 3.5 s after a migration at 3% loss |
 | [saturated-link-stalls.md](saturated-link-stalls.md) | Stalls on a saturated or lossy gateway link |
+| [saturated-survivors-transfer-onto-each-other.md](saturated-survivors-transfer-onto-each-other.md) | After a zone's loss, the surviving gateways stayed saturated and moved their sessions onto each other |
 | [saved-suspended-domain-hangs.md](saved-suspended-domain-hangs.md) | The save of a suspended domain leaves its sessions hanging |
 | [search-timeout-loses-moved-sessions.md](search-timeout-loses-moved-sessions.md) | Moved sessions were lost at a round trip of 300 ms |
 | [second-client-timeout.md](second-client-timeout.md) | A guest that only wrote waited for a second client timeout |
@@ -317,6 +340,8 @@
 | [second-loss-delays-resets.md](second-loss-delays-resets.md) | Resets took 5.7 s if the first backup failed too |
 | [second-pause-in-a-repair.md](second-pause-in-a-repair.md) | A second pause broke the repair of a BBR guest |
 | [second-signal-skips-close-records.md](second-signal-skips-close-records.md) | A gateway's second signal wrote no close records |
+| [send-rate-rises-at-600-ms.md](send-rate-rises-at-600-ms.md) | A client sends more at a round trip of 600 ms than at 40 ms |
+| [series-of-pauses-on-a-long-route.md](series-of-pauses-on-a-long-route.md) | A series of pauses on a route of 100 ms stalled a session for 21 s |
 | [service-listing-blocks-brokers.md](service-listing-blocks-brokers.md) | One member's `service list` blocked the brokers for every tenant |
 | [service-rule-hides-sessions.md](service-rule-hides-sessions.md) | An admin with a rule for a service listed none of its sessions |
 | [session-deletion-leaves-no-record.md](session-deletion-leaves-no-record.md) | `session delete` missed a moving session, and acted before its audit record |
@@ -328,6 +353,7 @@
 | [session-stays-on-paused-backend.md](session-stays-on-paused-backend.md) | A connecting session never left a paused backend |
 | [short-log-drops-writes.md](short-log-drops-writes.md) | A single member with a damaged log dropped every write |
 | [short-suspension-keeps-sessions.md](short-suspension-keeps-sessions.md) | `--suspend` followed by `--resume` left the sessions open |
+| [shortage-taken-for-damage.md](shortage-taken-for-damage.md) | A failed read of an intact replica loses confirmed writes |
 | [sighup-ends-daemon.md](sighup-ends-daemon.md) | SIGHUP ended a daemon for good |
 | [signal-false-eof.md](signal-false-eof.md) | A signal to a job ended its truncated upload with EOF |
 | [signing-key-with-negative-serial.md](signing-key-with-negative-serial.md) | A signing key is dropped for its unused certificate |
@@ -346,6 +372,7 @@
 | [ssh-control-path-on-command-line.md](ssh-control-path-on-command-line.md) | Plain `ssh` shared a connection across tenants with `--share-connections` or `-o ControlPath` |
 | [ssh-control-persist-hides-errors.md](ssh-control-persist-hides-errors.md) | With `ControlPersist`, ssh printed none of ovgate's errors |
 | [ssh-failover-flag-ignored.md](ssh-failover-flag-ignored.md) | `ovgate --failover ssh` used a shared connection without failover |
+| [ssh-guard-cannot-read-settings.md](ssh-guard-cannot-read-settings.md) | ssh reaches the previous tenant's VM if the proxy cannot read its settings |
 | [ssh-host-name-shares-connection.md](ssh-host-name-shares-connection.md) | Two VMs with one `HostName` shared an ssh connection |
 | [ssh-jump-shares-tenants.md](ssh-jump-shares-tenants.md) | `ssh -J VM.ovgate HOST` with ControlMaster ran in another tenant |
 | [ssh-later-proxy-fails-every-vm.md](ssh-later-proxy-fails-every-vm.md) | A proxy below the blocks of `config-ssh` failed ssh to every VM |
@@ -374,10 +401,12 @@
 | [tickles-of-hot-vm-late.md](tickles-of-hot-vm-late.md) | A hot VM's last resets were late after a migration |
 | [tickles-restart-at-handoff.md](tickles-restart-at-handoff.md) | Quick migrations kept a guest from being reset |
 | [token-vm-in-another-case.md](token-vm-in-another-case.md) | A token for the VM `WEB` could not reach `web` |
+| [tombstone-denial-ends-a-replay-record.md](tombstone-denial-ends-a-replay-record.md) | A session with failover is lost if its successor dies before its first grant |
 | [tombstone-tickles-dropped.md](tombstone-tickles-dropped.md) | A guest's firewall dropped a tombstone's tickles |
 | [traffic-test-counts-connecting-session.md](traffic-test-counts-connecting-session.md) | A test of the load generator failed on a busy machine |
 | [transfer-ignored-zones.md](transfer-ignored-zones.md) | A transfer moved sessions out of their VM's zone |
 | [transfer-restarted-host-timeout.md](transfer-restarted-host-timeout.md) | Each transfer restarted the host timeout of a paused VM's session |
+| [transferred-session-loses-its-copies.md](transferred-session-loses-its-copies.md) | A transferred session stalled for 11 s after its VM left a cut-off host |
 | [udp-segment-refused.md](udp-segment-refused.md) | Messages were dropped where Linux refuses UDP_SEGMENT |
 | [unanswered-sessions-throttle-a-vm.md](unanswered-sessions-throttle-a-vm.md) | Unanswered sessions throttled a VM's other downloads |
 | [unassigned-scope-fails-login.md](unassigned-scope-fails-login.md) | A scope of another application fails every login |
