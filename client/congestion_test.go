@@ -192,3 +192,19 @@ func TestRefusedReattachmentIsRepeatedAfterItsRetryDelay(t *testing.T) {
 		fleet.gateways[0].adoptSession()
 	})
 }
+
+func TestFailoverAfterALongSilenceIsNotSpread(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet, _ := startFailoverFleet(t, 99)
+		fleet.gateways[0].isDown.Store(true)
+		time.Sleep(24 * time.Second)
+		fleet.conn.monitor.recordLag(maxLatency)
+		fleet.gateways[0].issueVerdict(false)
+		time.Sleep(4 * time.Second)
+		fleet.conn.mutex.Lock()
+		defer fleet.conn.mutex.Unlock()
+		if fleet.conn.failover.attempt.connectionCount == 0 {
+			t.Error("the failover has started no connection")
+		}
+	})
+}

@@ -31,6 +31,7 @@ const maxWitnessConnectionCount = 3
 const (
 	maxUnspreadLatency = time.Second
 	spreadFactor       = 4
+	maxSpreadSilence   = 20 * time.Second
 )
 
 // failover is guarded by its session's mutex. All times are values of readClock.
@@ -129,7 +130,7 @@ func (watch *watch) continueFailover(c *connection, silence *silence, now time.D
 	attempt := conn.failover.attempt
 	if attempt == nil {
 		attempt = &failoverAttempt{startedAt: now, successorIndex: int(rand.Int32()) / 2}
-		conn.failover.attempt, conn.reattachment.retryAt = attempt, now+conn.monitor.getStartDelay()
+		conn.failover.attempt, conn.reattachment.retryAt = attempt, now+conn.monitor.getStartDelay(now-silence.heardAt)
 		time.AfterFunc(silence.getOutageStart()+warningDelay-now, func() { conn.warnIfFailoverWaits(attempt) })
 	}
 	if attempt.hasFailed = now-attempt.startedAt >= model.FailoverTimeout; attempt.hasFailed {
@@ -153,10 +154,11 @@ func (watch *watch) continueFailover(c *connection, silence *silence, now time.D
 }
 
 // getStartDelay spreads the failovers of clients that share a link or too few CPUs. Otherwise each step of a handshake
-// waits behind that of all others, for longer than the gateway does.
-func (monitor *monitor) getStartDelay() time.Duration {
-	if excess := monitor.getRetryTimeout()/2 - maxUnspreadLatency; excess > 0 {
-		return monitor.options.getJitter(spreadFactor * excess)
+// waits behind that of all others, for longer than the gateway does. A client that was stopped looks the same, and may have little
+// of model.FailoverTimeout left, so the delay ends within maxSpreadSilence of the session's last input.
+func (monitor *monitor) getStartDelay(silenceDuration time.Duration) time.Duration {
+	if limit := min(spreadFactor*(monitor.getRetryTimeout()/2-maxUnspreadLatency), maxSpreadSilence-silenceDuration); limit > 0 {
+		return monitor.options.getJitter(limit)
 	}
 	return 0
 }
