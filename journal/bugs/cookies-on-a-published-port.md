@@ -10,7 +10,9 @@
 
 The backlog is 4,096, so the kernel uses cookies long before the gate counts a flood.
 
-**Fix.** `TCP_SAVE_SYN` tells the two kinds of socket apart, since one from a cookie has no SYN. For such a socket the gateway reads the initial sequence number in repair mode. It resets the connection if that is one to three above the released SYN's, or if it has seen the same connection before. A handshake that stays pending gets a tickle after 1, 2, 4 and 8 s, and the client's answer completes it.
+**Fix.** `TCP_SAVE_SYN` tells the two kinds of socket apart, since one from a cookie has no SYN. For such a socket the gateway reads the initial sequence number in repair mode. It resets the connection if that is one to three above the released SYN's, or if it has seen the same connection before. A handshake that stays pending gets a tickle after 7, 8 and 9 s, and the client's answer completes it.
+
+The first version sent them after 1, 2, 4 and 8 s. The independent test of this fix showed that the answer of a client with unacknowledged data does not match the cookie, so 100 of 100 were reset after an outage of 3.7 s. Such a client now retransmits first, unless its outage lasts for about 6 to 10 s.
 
 | Rejected | Why |
 | --- | --- |
@@ -18,7 +20,7 @@ The backlog is 4,096, so the kernel uses cookies long before the gate counts a f
 | A larger backlog | `net.core.somaxconn` caps it. |
 | Refuse each connection without a pending handshake | A repeated SYN leaves a second one. Upgrades, floods and slow clients give connections without any. |
 
-**Cost.** One system call for each connection, about 3 MB, and up to five more packets for a forged SYN. The time was not measured.
+**Cost.** One system call for each connection, about 3 MB, and up to three more packets for a forged SYN. The time was not measured.
 
 **What remains.** During the bypass of a flood the gateway sees no SYN, so Linux 6.1 can still drop first bytes, as on any server. The tables keep 65,536 to 131,072 connections each, and do not pass an upgrade in place.
 

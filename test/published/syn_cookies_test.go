@@ -61,4 +61,16 @@ func TestConnectionsFromSYNCookies(t *testing.T) {
 		}
 		requireEcho(t, dialEndpoint(t, endpoints[0]))
 	})
+	t.Run("a lost request is retransmitted", func(t *testing.T) {
+		c := cluster.WithTest(t)
+		_, endpoints := publishService(t, c, "request", echoPort, []string{"server"}, 1)
+		// Only a bare ACK after the request passes, which is the answer to a tickle.
+		dropSegments(c, fmt.Sprintf("tcp dport %d tcp flags == ack drop; tcp dport %[1]d tcp flags & psh == psh", endpoints[0].Port()))
+		conn := dialEndpoint(t, endpoints[0])
+		if _, err := conn.Write([]byte("ping")); err != nil {
+			t.Fatal(err)
+		}
+		runScript(t, c, namespacePID, fmt.Sprintf("nft 'flush chain ip loss input; add rule ip loss input tcp dport %d tcp flags & psh == psh drop'; sleep 2.5; nft delete table ip loss", endpoints[0].Port()))
+		requireEcho(t, conn)
+	})
 }

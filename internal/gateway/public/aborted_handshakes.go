@@ -2,7 +2,6 @@ package public
 
 import (
 	"context"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -11,8 +10,12 @@ import (
 	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
 
-// overdueHandshakeInterval is the unit of a pending handshake's age. It gets a tickle at each power of two.
-const overdueHandshakeInterval = time.Second
+// A pending handshake gets a tickle at each age from firstTickleAge to lastTickleAge, in units of overdueHandshakeInterval.
+// A client with data must retransmit first, since its answer to a tickle does not match the cookie and draws a RST.
+const (
+	overdueHandshakeInterval      = time.Second
+	firstTickleAge, lastTickleAge = 7, 9
+)
 
 // resetAbortedHandshakes resets the clients whose handshakes ended with the listeners of closedPorts.
 // The kernel discards those without a RST, although the client may have its SYN-ACK and wait for a
@@ -43,7 +46,7 @@ func (server *Server) tickleOverdueHandshakes() {
 	ages, overdue := map[tuple]int{}, []tuple(nil)
 	for _, t := range server.replicator.listHandshakes(nil) {
 		age, isNew := server.handshakeAges[t], ages[t] == 0
-		if ages[t] = age + 1; isNew && bits.OnesCount(uint(age)) == 1 {
+		if ages[t] = age + 1; isNew && age >= firstTickleAge && age <= lastTickleAge {
 			overdue = append(overdue, t)
 		}
 	}
