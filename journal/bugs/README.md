@@ -244,6 +244,7 @@
 | [probe-matches-a-cookie.md](probe-matches-a-cookie.md) | A probe after a guest's FIN opened another socket |
 | [probe-shifts-cookie-stream.md](probe-shifts-cookie-stream.md) | A tail loss probe removed the first byte of a request |
 | [probes-repair-one-segment-each.md](probes-repair-one-segment-each.md) | An upload to a guest without SACK crawls after a lost flight |
+| [proxied-session-is-lost-after-a-reset.md](proxied-session-is-lost-after-a-reset.md) | Behind a proxy, a reset and an outage of 5 s lose a session |
 | [proxy-truncated-download.md](proxy-truncated-download.md) | Behind a proxy, a half-closed download lost its end |
 | [published-client-timeout-is-late.md](published-client-timeout-is-late.md) | A published client's timeout comes a tenth late |
 | [published-client-without-reset.md](published-client-without-reset.md) | Partly open: a published client got no reset after a long absence, or after a SYN flood |
@@ -388,6 +389,7 @@
 | [stall-after-two-agent-restarts.md](stall-after-two-agent-restarts.md) | Sessions stalled once after two restarts of an agent |
 | [stampede-saturates-the-brokers-links.md](stampede-saturates-the-brokers-links.md) | A stampede on the brokers' links did not recede |
 | [status-omits-removed-hosts-vms.md](status-omits-removed-hosts-vms.md) | `ovgate status` omitted a removed host's VMs |
+| [stopped-client-delays-its-failover.md](stopped-client-delays-its-failover.md) | A client that was stopped delays its failover, and loses the session |
 | [stopped-connect-ends-upload.md](stopped-connect-ends-upload.md) | Ctrl-Z made `connect --half-close-timeout` end a truncated upload with EOF |
 | [store-connections.md](store-connections.md) | The store stayed down after an outage between its members |
 | [store-requests-to-revoked-key.md](store-requests-to-revoked-key.md) | etcd still sent requests to a revoked key |
