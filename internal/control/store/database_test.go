@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -36,5 +37,16 @@ func TestFailedCommitOfTheRecordsIsAnError(t *testing.T) {
 	err := createDatabase(path, newEtcdLogger(slog.Default()), 1, []backupRecord{{Key: []byte("key"), Value: make([]byte, maxFileSize)}})
 	if err == nil || !strings.Contains(err.Error(), "file too large") {
 		t.Errorf("got error %v, expected the cause", err)
+	}
+}
+
+// A directory can be opened, and each read of it fails.
+func TestFailedReadOfTheHeaderIsReported(t *testing.T) {
+	directory := t.TempDir()
+	if err := os.WriteFile(filepath.Join(directory, "entry"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := inspectDatabase(directory, nil); !errors.Is(err, syscall.EISDIR) {
+		t.Errorf("inspectDatabase returned %v, expected EISDIR", err)
 	}
 }

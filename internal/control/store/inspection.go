@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"runtime/debug"
 	"slices"
 
@@ -67,12 +69,24 @@ func (s *databaseSummary) readFile(path string, checksums []revisionChecksum) (e
 	defer convertPanic(&err, "malformed file")
 	// Reading the mapping of a truncated file raises SIGBUS.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: databaseLockTimeout})
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: databaseLockTimeout, OpenFile: openAndReadHeader})
 	if err != nil {
 		return err
 	}
 	defer database.Close()
 	return database.View(func(tx *bbolt.Tx) error { return s.readTransaction(tx, checksums) })
+}
+
+// openAndReadHeader is os.OpenFile, and also returns the error of reading the two meta pages, which bbolt would report as damage.
+func openAndReadHeader(path string, flags int, mode os.FileMode) (*os.File, error) {
+	file, err := os.OpenFile(path, flags, mode)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := file.ReadAt(make([]byte, 2*os.Getpagesize()), 0); err != nil && !errors.Is(err, io.EOF) {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // inspectBackend is inspectDatabase for a database that etcd has open.
