@@ -14,7 +14,7 @@ import (
 // disconnectTimeout limits the wait for a client to read its disconnect message and exit.
 const disconnectTimeout = 5 * time.Second
 
-var errClientHidden = errors.New("the ControlPath of a client in another PID namespace cannot be checked; " +
+var errClientHidden = errors.New("the ControlPath of a client of another user or in another PID namespace cannot be checked; " +
 	"run connect beside ssh, or set ControlPath none and omit --ssh-host")
 
 // sshProxy has the duties of connect as the ProxyCommand of an OpenSSH client. A nil value has none.

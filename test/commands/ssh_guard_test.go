@@ -32,6 +32,11 @@ func TestSSHProxyRefusesSettingsThatItCannotRead(t *testing.T) {
 		option := "ProxyCommand=unshare --pid --fork --mount-proc " + proxy
 		expectFailure(t, runSSH("", "-F", server.ClientConfigFile, "-o", option, server.HostName), "another PID namespace cannot be checked")
 	}
+	// The first wrapper keeps the outer /proc. Without its capabilities, the proxy cannot read ssh's executable, as if ssh were another user's.
+	for _, wrapper := range []string{"unshare --pid --fork", "setpriv --bounding-set -all --inh-caps -all"} {
+		option := fmt.Sprintf("ProxyCommand=%s sh -c '%s %%p; true'", wrapper, connect)
+		expectFailure(t, runSSH("", "-F", server.ClientConfigFile, "-o", option, server.HostName), "another PID namespace cannot be checked")
+	}
 
 	// ssh and its proxy each evaluate the line, and so does a connect that takes itself for the proxy.
 	for producer, expectedCount := range map[string]int{"": 2, "true|": 3} {

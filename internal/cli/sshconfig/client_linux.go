@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"syscall"
 )
@@ -13,23 +14,47 @@ func readProcess(id int) (process, error) {
 	directory := fmt.Sprintf("/proc/%d/", id)
 	executable, executableErr := os.Readlink(directory + "exe")
 	commandLine, commandLineErr := os.ReadFile(directory + "cmdline")
-	status, statusErr := os.ReadFile(directory + "stat")
-	result := process{id: id, executable: executable, arguments: strings.Split(strings.TrimSuffix(string(commandLine), "\x00"), "\x00")[1:]}
-	// The state and the parent's ID follow the program's name, which is in parentheses.
-	var state string
-	_, scanErr := fmt.Sscan(string(status[bytes.LastIndexByte(status, ')')+1:]), &state, &result.parentID)
-	return result, errors.Join(executableErr, commandLineErr, statusErr, scanErr)
+	_, parentID, statusErr := readStatus(strconv.Itoa(id))
+	arguments := strings.Split(strings.TrimSuffix(string(commandLine), "\x00"), "\x00")[1:]
+	return process{id: id, parentID: parentID, executable: executable, arguments: arguments}, errors.Join(executableErr, commandLineErr, statusErr)
 }
 
-// IsClientHidden reports whether stdin is a pipe or a socket that the first process of this PID namespace, or one
-// that has entered it, has passed down. Its other end is outside the namespace, where FindClient cannot look.
+// readStatus returns the program name and the parent's ID of the process /proc/entry, which every user can read.
+func readStatus(entry string) (name string, parentID int, err error) {
+	status, err := os.ReadFile("/proc/" + entry + "/stat")
+	if err != nil {
+		return "", 0, err
+	}
+	// The state and the parent's ID follow the name, which is in parentheses.
+	nameEnd := bytes.LastIndexByte(status, ')')
+	var state string
+	_, err = fmt.Sscan(string(status[nameEnd+1:]), &state, &parentID)
+	_, name, _ = strings.Cut(string(status[:max(nameEnd, 0)]), "(")
+	return name, parentID, err
+}
+
+// hasUnreachableClient reports whether /proc shows an ancestor named ssh that FindClient cannot reach: a process
+// between the two belongs to another user, or /proc is that of an outer PID namespace.
+func hasUnreachableClient() bool {
+	if _, isFound := findClientFrom(os.Getppid()); isFound {
+		return false
+	}
+	name, parentID, err := readStatus("self")
+	for err == nil && name != "ssh" && parentID != 0 {
+		name, parentID, err = readStatus(strconv.Itoa(parentID))
+	}
+	return name == "ssh"
+}
+
+// IsClientHidden reports whether stdin is a pipe or a socket that may lead to a client which FindClient cannot find:
+// an unreachable ancestor is one, or the first process of this PID namespace, or one that has entered it, has passed stdin down.
 func IsClientHidden() bool {
 	stdin, err := os.Stdin.Stat()
 	if err != nil || stdin.Mode()&(os.ModeNamedPipe|os.ModeSocket) == 0 {
 		return false
 	}
 	ancestor := process{parentID: os.Getppid()}
-	if ancestor.parentID == 0 {
+	if ancestor.parentID == 0 || hasUnreachableClient() {
 		return true
 	}
 	for ancestor.parentID != 0 {
