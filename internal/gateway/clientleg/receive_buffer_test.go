@@ -16,6 +16,7 @@ type unlimitedMemory struct{ Handler }
 
 func (unlimitedMemory) ReserveInputMemory(size int) int    { return size }
 func (unlimitedMemory) ReserveWindowMemory(size int) int   { return size }
+func (unlimitedMemory) HasSpareWindowMemory() bool         { return true }
 func (unlimitedMemory) ReserveRoundingMemory(size int) int { return size }
 
 // connectPlainLeg returns a leg, its socket and its client's.
@@ -74,7 +75,10 @@ func requireNoError(t *testing.T, err error) {
 type countedMemory struct {
 	unlimitedMemory
 	windowSize int
+	isScarce   bool
 }
+
+func (memory *countedMemory) HasSpareWindowMemory() bool { return !memory.isScarce }
 
 func (memory *countedMemory) ReserveWindowMemory(size int) int {
 	memory.windowSize += size
@@ -130,6 +134,11 @@ func TestWindowCoversTheBacklogOfANearClient(t *testing.T) {
 		if leg.growWindow(initialReceiveWindow); memory.windowSize != 0 {
 			t.Errorf("a read of the initial window reserved %d bytes, expected 0", memory.windowSize)
 		}
+		memory.isScarce = true
+		if leg.growWindow(readSize); memory.windowSize != 0 {
+			t.Errorf("a backlog reserved %d bytes without spare memory, expected 0", memory.windowSize)
+		}
+		memory.isScarce = false
 		for range 3 {
 			leg.growWindow(readSize)
 		}

@@ -63,10 +63,10 @@ func (window *receiveWindow) getLimit() int { return initialReceiveWindow + int(
 
 func (window *receiveWindow) getBufferSize() int { return int(window.reservedExtension) / 2 * 3 }
 
-// getBacklogLimit returns the window for a client whose socket has held readSize bytes, or 0 if that is no backlog.
+// getBacklogLimit returns the window for a client whose socket has held readSize bytes, or 0 without a backlog or spare memory.
 // With a smaller one, the client refills the socket in several bursts, each of which costs an ACK and an interrupt.
-func getBacklogLimit(readSize int) int {
-	if readSize <= initialReceiveWindow {
+func (leg *plainLeg) getBacklogLimit(readSize int) int {
+	if readSize <= initialReceiveWindow || !leg.memory.HasSpareWindowMemory() {
 		return 0
 	}
 	return 2 * readSize
@@ -82,7 +82,7 @@ func (leg *plainLeg) growWindow(size int) {
 	if window.periodSize += int32(size); int(window.periodSize) < window.getLimit()/2 {
 		return
 	}
-	backlogLimit := getBacklogLimit(size)
+	backlogLimit := leg.getBacklogLimit(size)
 	if window.periodSize = 0; (window.isFinal && backlogLimit <= window.getLimit()) || leg.buffer.isCompacting {
 		return
 	}

@@ -38,6 +38,7 @@ func (recorder *uploadRecorder) OnClientFin([]byte)   { recorder.hasFin = true }
 func (*uploadRecorder) OnClientCredit(int)            {}
 func (*uploadRecorder) OnClientProgress()             {}
 func (*uploadRecorder) ScheduleInput(bool)            {}
+func (*uploadRecorder) HasSpareWindowMemory() bool    { return true }
 func (*uploadRecorder) ReserveRoundingMemory(int) int { return 0 }
 func (recorder *uploadRecorder) ReserveInputMemory(size int) int {
 	recorder.reservedSize += size

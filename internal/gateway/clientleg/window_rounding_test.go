@@ -13,6 +13,7 @@ type spentMemory struct {
 }
 
 func (*spentMemory) ReserveWindowMemory(int) int { return 0 }
+func (*spentMemory) HasSpareWindowMemory() bool  { return false }
 
 func (memory *spentMemory) ReserveInputMemory(size int) int {
 	memory.reservedSize += min(size, 0)

@@ -56,6 +56,11 @@ func (s *streams) ReserveWindowMemory(size int) int {
 	return size
 }
 
+// HasSpareWindowMemory implements clientleg.PlainHandler. It leaves 7/8 of the windows' budget to those that a round trip needs.
+func (s *streams) HasSpareWindowMemory() bool {
+	return s.account.limits.windowReserved.Load() < s.account.limits.GrowthBudget/16
+}
+
 func (s *streams) addWindowReservation(size int) {
 	s.account.addReservation(size)
 	s.account.windowReserved.Add(int64(size))

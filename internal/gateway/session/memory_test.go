@@ -17,8 +17,14 @@ func TestReceiveWindowsLeaveMemoryForOtherSessions(t *testing.T) {
 			t.Errorf("tenant %s has reserved %d bytes and has %d available, expected at most %d and at least %d", tenant, size, account.getAvailable(), budget/4, budget/8)
 		}
 	}
+	if sessions[0].HasSpareWindowMemory() {
+		t.Error("window memory is spare although the windows have used their budget")
+	}
 	for _, s := range sessions {
 		s.releaseMemory()
+	}
+	if !sessions[0].HasSpareWindowMemory() {
+		t.Error("no window memory is spare after its release")
 	}
 	if limits.reserved.Load() != 0 || limits.windowReserved.Load() != 0 {
 		t.Errorf("%d bytes stay reserved, %d of them for windows, expected 0", limits.reserved.Load(), limits.windowReserved.Load())
