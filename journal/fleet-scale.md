@@ -383,3 +383,32 @@ The client now paces its retries, and transfers and failover have changed. Two q
 2. Do 1,000,000 sessions keep every promise in `zone-loss.yaml`, whose clients reconnect at once, and are they back in twice the time that the brokers' links need? A run of 280,000 sessions on the first question's machines rehearses it. The full size follows only if that passes.
 
 Five small machines first test the scripts that collect counters, profiles and captures, because two earlier series lost a run to its setup.
+
+**The first answer is: nearly without reboots, and no with them. The second is no:** the rehearsal failed, so 1,000,000 sessions did not run. There were 32 gateway machines and 30 host machines with 4 cores, 24 client machines with 6, and three control machines with 6. Each row is one run, and no older version ran beside them. No run lost a session or delivered a differing byte.
+
+### The rehearsal: 280,000 sessions lose a zone
+
+| | 6c02e495, with 16,384 ports on each client machine | 101f318d, with 44,616 ports | The same with one `Client` for each user, and the link shaper |
+| --- | --- | --- | --- |
+| Last reset of a client; of a guest | 130 s; 4.0 s | 9.1 s, 4,427 late; 4.3 s | 18.6 s |
+| Longest stall | 117 s | 1.4 s | 4.9 s, and 40.7 s of a hot VM before the loss |
+| Reconnects | | **The brokers' links stayed saturated**, and 4,794 overlays accepted no session | All 105,054: 12.4 s at the median, 29.7 at p99, 51 at most |
+
+- **The clients' minute without CPU time is explained.** Both guesses of the fifth series were wrong. A profile put 92% of the client machines' time in `bind`: each query has a UDP socket of its own, the machine's ports ran out, and the kernel searched the whole range for each attempt. Real users do not share an address by the ten thousand, but a large program that uses the library can. The later runs have a wider range, and the socket for each query remains.
+- **A backoff must outlast the attempt.** The simulated users make each attempt with a new client, as a script with `ovgate connect` does. They offered up to 110,000 packets a second to links that carry 50,000. A temporary change, which kept one `Client` for each user and called `Dial`, let all return. We did not keep it, because it would soften the workload. The product needs a backoff in the file that holds the fallback tickets. That was not built.
+- **The limit** of the reconnects is about 9 s: 105,054 requests of 8 or 9 packets in each direction, on two links of 50,000 packets a second. The median was 1.4 times that, and the last 5.7 times.
+- The stall of 40.7 s was on a host machine with 2.4 of 4 cores stolen. The [link shaper](link-shaping.md) of that build stalled hot VMs on one machine too, and was removed. We cannot tell the two causes apart.
+
+### Reboots
+
+| | With the link shaper | db2e2a3a, without the nine machines that lost most CPU time |
+| --- | --- | --- |
+| Sessions that had not ended after the verification | **5,130 late, and 1,614 still open three minutes later** | 0 |
+| Bytes that had not arrived by then | 181,292,343 | 0 |
+| Longest stall; longest gap of a transfer | Unbounded | 3.9 s; 11 s |
+| Longest drain | 48 s | 24 s |
+| Assignments without coverage | 0 | 2 |
+
+In the first, the hypervisor took 2.4 of the 4 cores of one gateway machine, and its tunnel's queue grew to between 50 and 109 s. It became degraded, and got sessions again when that ended. After the load had stopped, about 45% of what it received were clients' polls, SYNs and RSTs. The client takes 4 s for the longest possible answer, so beyond that its rate no longer falls. The four sessions of the fifth series were also on a degraded gateway, and may have been late in this way. That is a resemblance, not a trace.
+
+The second run is not a fix: it had better machines. Its gap of 11 s was also on a machine that became degraded, and whose link dropped packets. Both runs reported sessions on a drained node, as the fifth series did.
