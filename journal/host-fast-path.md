@@ -81,3 +81,21 @@ The second program ignores the slot's state, so that a withdrawal loses no diver
 which follows a pause or a deletion by up to 250 ms. A test did so after a disconnection, with an arbitrary sequence number. The packet names only that VM's connection. A QEMU guest cannot reach the device.
 
 Not built: `bpf_redirect_peer` and a direct redirect within one namespace, which would each save a pass through the backlog; and a hook in the IP stack for the guest's packets, which might keep IPsec and allow the default.
+
+## Why the benchmark shows no saving
+
+The mix ran with 6,000 sessions on three cores, once without and once with the fast path. These are the differences over about 8 s, with counters from 11 of the 75 hosts and from 30 guests.
+
+| | Without | With |
+| --- | --- | --- |
+| Packets that the kernel carried: to guests; from guests | | 58%; 16% |
+| Samples in the agents, the gateway and the control node | 13,866 | 10,702 |
+| Samples in the guests and clients, with the softirq that interrupts them | 9,766 | 11,233 |
+| Megabytes to clients | 71 | 67 |
+| Guests' SACK recoveries; fast retransmissions; detected reorderings | 0; 0; 0 | 7; 19; 4 |
+
+- Most of the guests' packets belong to answers above 4 KiB, which the agent carries in any case.
+- About half of what the daemons save reappears in the guests' and clients' processes, whose calls now run the veth pair and the encapsulation. For each byte, the total fell by about 2%.
+- **The fast path reorders.** By reading the code, a segment that the kernel has accepted can still be in a backlog when the agent sends the next frame. The gateway's SACK then reduces the guest's window, and ends the lease of the whole host for 10 s.
+
+The doubled p99 was not reproduced: these cores gave 24 and 27 ms without it, and 23 and 30 with it. In those two runs the total cost was 465 and 493 µs against 557 and 561, while HAProxy had 413 to 466. The spurious recoveries are a candidate for the p99, but no measurement shows it. Nothing was changed.

@@ -81,3 +81,19 @@ So the guest alone exceeds the goal, with every waiting byte already in its rece
 | An idle connection with preloaded data repeats no ACK. About 750 of 4,000 packets to the guest were such ACKs. | 87, 66; 76, 51 | Yes |
 | The guest sends after 96 packets instead of 128 KiB | 93, 87, 66; 81, 86, 100 | No |
 | Loop iterations of a quarter of the size | 93; 80 | No: within the spread |
+
+## Who waits for whom
+
+At full size, a hot VM's longest stall was 1.3 to 1.5 s, and one capture had a window update that waited for its turn. The guess was that it waits behind the repeated ACKs of idle connections, which share `classBulk`.
+
+The workload had 2,500 of `gentrix.yaml`'s database sessions to one VM, 16 gateways with 8 loops each, hosts with one processor, a one-way delay of 3 ms with a jitter of 2 ms, and seven pauses of 700 ms. It ran at 6b3004db on 32 idle cores, with the variants in turn. Times are in ms.
+
+| Variant | Longest stall | Median of the pauses' longest | p50 | p99 |
+| --- | --- | --- | --- | --- |
+| Unchanged | 410, 380, 449 | 329, 329, 311 | 65, 61, 54 | 330, 238, 341 |
+| Idle connections' ACKs in a class below all others | 542, 397, 473 | 397, 361, 343 | 57, 61, 61 | 284, 253, 345 |
+| No path window and no VM window | 502, 492, 428 | 391, 353, 333 | 36, 55, 51 | 151, 182, 189 |
+
+The guess was wrong for this workload, and nothing was changed. The windows cost about 140 ms of the p99, and nothing of the longest stall. That is near the host's work: 2,500 messages at the run's mean of 130 to 145 µs take 0.33 to 0.36 s on its one processor. Almost all of them are probes of 48 bytes, so small messages are the backlog. The 1.3 s of the full size were not reproduced, and were not measured again.
+
+An earlier series of the same variants showed [stalls of seconds](bugs/link-shaping-stalls-a-hot-vm.md) from another cause: longest stalls of 5.4 s, 5.1 s and one without an end; 13.1, 10.8 and 11.6 s; and 0.5 s, one without an end and 10.1 s.

@@ -399,3 +399,40 @@ f6d57deb and e14f2d4c, in turn, three runs each with `--runs 1`, on 32 otherwise
 | `connect_start`, ms | 13.6, 13.8, 15.7 | 15.7, 15.1, 13.4 |
 
 A session takes 0.5 KiB more, which fits the record that [revocations](revocation-predicates.md) keep for it. One stall cell is worse, and four of the other nine are better than the earlier range, so that is probably noise. The other rows were not measured.
+
+## After the speed fixes
+
+Each series had a fresh machine with 32 cores, began with the older version, and had no warm-up. HAProxy used OpenSSL 3.0, and its figure is in parentheses. [published-window.md](published-window.md#a-near-clients-window) and [connect-cost.md](connect-cost.md) have the changes. Each figure of the first table is the median of `--runs 3`.
+
+| | 19bcf43 | 4644dd28, with an Ack after 256 KiB | 19bcf43 | 9372b992 |
+| --- | --- | --- | --- | --- |
+| Virtual CPUs' wait, s | 0; 40; 2 | 18; 0; 27 | 0; 0; 0 | 0; 0; 0 |
+| `published_bulk_upload` | 10.1 (16.5); 7.7 (12.8); 11.1 (15.6) | 9.7 (17.7); 12.1 (16.0); 13.1 (16.8) | 10.1 (15.7); 10.4 (16.0); 9.7 (16.5) | 11.9 (15.7); 11.9 (17.1); 11.8 (17.4) |
+| `bulk_upload` | 8.1 (7.4); 6.0 (5.1); 8.5 (8.2) | 7.5 (7.7); 9.0 (6.8); 6.0 (4.8) | | |
+| `connect` upload | 4.1 (4.4); 4.3 (5.1); 4.7 (6.3) | 4.0 (5.4); 3.9 (5.1); 3.2 (3.7) | 4.7 (5.0); 4.4 (4.9); 4.8 (5.3) | 4.2 (4.7); 4.2 (5.3); 4.6 (5.8) |
+| `connect` download | 5.7 (4.8); 6.5 (5.4); 7.3 (5.8) | 6.4 (5.8); 5.8 (5.3); 4.0 (4.4) | 6.7 (5.5); 6.5 (5.8); 6.7 (5.7) | 6.0 (5.0); 6.5 (6.0); 6.5 (5.7) |
+| `connect_start` | 13.1 (16.8); 11.7 (15.8); 12.0 (15.8) | 14.2 (17.7); 13.1 (17.0); 11.3 (13.4) | 12.7 (15.6); 11.1 (14.3); 12.1 (15.0) | 12.8 (15.3); 12.9 (15.2); 13.4 (16.4) |
+
+A first series with `--runs 1` had starts of 14.0, 11.6 and 13.3 ms for 19bcf43, and 13.3, 12.7 and 14.5 with the early key. Its downloads had 4.6, 6.8 and 5.9 Gbit/s; 5.8, 5.2 and 4.5 with an Ack after 256 KiB; and 6.7, 5.1 and 4.7 after 1 MiB.
+
+**Session setup is not slower than in 0.2.0** for the gateway. With `--runs 2`, 0.2.0 had 1,353, 1,225 and 1,237 sessions per CPU-second, and 6b3004db 1,319, 1,254 and 1,273. The medians for one session were 4.6, 4.6 and 4.9 ms against 4.7 in each run. The clients' CPU time for a session rose from 1.76 to 1.81 ms to 2.06 to 2.10, which is not traced.
+
+### Gateways fail at peak traffic
+
+This is `failures.yaml` of 19bcf43 with a ramp-up of 35 s, 5 s without faults, and 30 s with a gateway's kill and another's machine loss. Each version ran with its own simulator. The figures are for those 30 s, so they exceed those of the whole workload. Every run missed the workload's limits, and none lost a session or had a wrong byte.
+
+| | 19bcf43 | 6b3004db |
+| --- | --- | --- |
+| Virtual CPUs' wait, s | 168; 1; 1 | 9; 4; 1 |
+| Other sessions' latency p99, ms | 311; 171; 176 | 665; 741; 438 |
+| The clients' generator lag p99, ms | 226; 124; 127 | 568; 640; 340 |
+| Its maximum | 1,399; 1,162; 1,098 | 2,638; 2,159; 1,965 |
+| Longest stall, ms | 2,650; 834; 1,025 | 2,305; 2,366; 1,559 |
+| Last reset, ms | 4,845; 4,849; 4,781 | 5,278; 4,681; 4,718 |
+| Silent hangs | 61; 0; 0 | 6; 0; 0 |
+| Last reconnect, s | 12.4; 6.3; 5.5 | 8.0; 6.7; 5.2 |
+| CPU time of the clients, s | 670; 662; 665 | 690; 710; 693 |
+| Of the gateways | 550; 564; 569 | 569; 572; 570 |
+| Of the hosts | 650; 620; 620 | 619; 621; 603 |
+
+**The goal of no worse than 19bcf43 is missed.** The delay is in the clients' processes: the lag of their own timers is 72 to 86% of the other sessions' p99 in every run, and they take 20 to 48 s more CPU time, while the gateways and hosts take about the same. That is 0.5 to 1.2 ms for each of about 40,000 lost sessions, if all of it falls there. No profile was taken, so the work itself is not identified.

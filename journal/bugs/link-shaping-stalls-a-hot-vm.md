@@ -15,4 +15,4 @@ With 16 gateways on 32 idle cores, three runs had 5.4 s, 5.1 s, and an answer th
 
 **Cause, as far as traced.** Reordering counts as loss, so three late receipts start an episode. One late epoch at a resume then sets the rate from traffic that the application has limited, to 1.3 to 2.5 MB/s in the logged gateway. The episode lasted for the rest of the run. Why single sessions then wait for seconds is not traced.
 
-**Not fixed** at ef34cd6f.
+**Fixed** by reverting the shaping (84638c37). The same workload with 16 gateways then had longest stalls of 0.41, 0.38 and 0.45 s. No test covers it.
