@@ -399,6 +399,20 @@ Five small machines first test the scripts that collect counters, profiles and c
 - **The limit** of the reconnects is about 9 s: 105,054 requests of 8 or 9 packets in each direction, on two links of 50,000 packets a second. The median was 1.4 times that, and the last 5.7 times.
 - The stall of 40.7 s was on a host machine with 2.4 of 4 cores stolen. The [link shaper](link-shaping.md) of that build stalled hot VMs on one machine too, and was removed. We cannot tell the two causes apart.
 
+### gentrix.yaml
+
+| | 6c02e495, with packet captures | db2e2a3a |
+| --- | --- | --- |
+| Stall p99 in the three phases, in ms | 586, 233, 227 | 225, 259, 388 |
+| Echo p99 | 67, 55, 43 | 93, 117, 114 |
+| Longest stall; longest echo | 1,499; 893 | 1,476; 1,253 |
+| Hot VMs' p99 | 144, 136, 83 | 158, 210, 198 |
+| Late resets after the kill; the last | 16; 6.6 s | 23; 5.3 s |
+
+Those resets were the only broken promise in both. No client machine saturated its link, as three did in each run of the fifth series. The late resets were not traced. [where-the-time-goes.md](where-the-time-goes.md#second-measurement) divides the stalls.
+
+The series took about 495 core-hours, of which runs that we aborted and waits between runs were a part.
+
 ### Reboots
 
 | | With the link shaper | db2e2a3a, without the nine machines that lost most CPU time |

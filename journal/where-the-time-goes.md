@@ -72,3 +72,30 @@ These cover the whole phase, since most stalls are shorter than the counters' in
 | Repeat the run on dedicated cores | Needed to see the tail that is ours. Not available. |
 
 A wrong guess: we had blamed the tunnels' queues for the network's p99. Between quiet machines it was 18 ms under the same load, so most of the 132 ms is stolen time.
+
+## Second measurement
+
+Two whole runs of `gentrix.yaml` in the [seventh series](fleet-scale.md#seventh-series), with the same method and 6 cores on client and control machines. The table has their 60 s at 2,000 migrations a minute. Each cell is 6c02e495, then db2e2a3a. They ran an hour apart, and the second had twice the stolen time, so they do not compare the versions.
+
+| ms after the resume | Half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- |
+| **The limit:** about 79,000 echoes | 2.9; 4.7 | 13; 29 | 55; 117 | 434; 588 |
+| **Stall**, about 29,000 samples of ordinary VMs | 7.2; 12.7 | 38; 80 | 201; 247 | 1,069; 1,476 |
+| Times the limit | 2.5; 2.7 | 2.9; 2.8 | 3.7; 2.1 | 2.5; 2.5 |
+| The guest runs, with the agent's `Resume` | 1.2; 1.5 | 24; 39 | 182; 164 | 318; 393 |
+| The client's data has reached the guest | 6.5; 11.6 | 36; 78 | 230; 238 | 1,069; 1,476 |
+| The guest's data has reached the client | 7.8; 13.9 | 40; 82 | 192; 259 | 1,069; 1,401 |
+| The last session of a VM is done | 21; 60 | 99; 211 | 382; 480 | 1,069; 1,476 |
+| Stall, if the guest ran within 20 ms | 6.6; 10.4 | 22; 50 | 71; 194 | 1,069; 1,401 |
+| A hot VM with 2,500 sessions, paused for 0.7 s | 47; 72 | 90; 132 | 168; 200 | 511; 678 |
+
+| Shares of the cores | Computing | Sending: the tunnel | Disk | Waiting for a physical CPU | Idle |
+| --- | --- | --- | --- | --- | --- |
+| Gateways | 31%; 28% | 15%; 14% | 0% | 10%; 16% | 44%; 42% |
+| Hosts and guests | 34%; 32% | 11%; 11% | 0% | 12%; 20% | 42%; 37% |
+| Clients | 25%; 22% | 10%; 9% | 0% | 9%; 19% | 56%; 50% |
+| Control nodes | 18%; 19% | 4%; 4% | 0% | 13%; 15% | 65%; 61% |
+
+**Why the last were last:** slower host machines. In 95% and 52% of the slowest 1%, the guest itself ran over 20 ms late, against 11% and 16% of all samples. In the first run, 42 of the 60 worst pauses of all phases were on one host machine that had 2.7 of its 4 cores stolen. Without those samples, the p99 is 1.3 and 1.7 times the limit.
+
+**What stands in the way.** The aim of twice the limit is missed, at 2.1 to 3.7 times. The guest's own start is the largest part of the tail, and a stolen core delays the simulated hypervisor and the agent alike, so this cluster cannot tell them apart. The median is a little over two round trips, and includes the clocks' error bound of about 2 ms. Hot VMs are no longer the worst case here. We changed nothing on that path between the two measurements that would explain it, and the earlier run had a pause of 5 s. [hot-vm-resume.md](hot-vm-resume.md) has the attempts on one machine.
