@@ -24,7 +24,7 @@ Package initialization was the first guess, and explains a tenth. The key was ge
 | Derive the public key without the table | Not built. It needs a further module and our own key derivation, and would save the 2 ms of CPU time. |
 | `GOMAXPROCS=1`; `GOGC=off` | Medians of 21.0 and 22.1 ms against 22.3, in 150 alternating starts. Not kept: a transfer needs two threads. |
 
-The two changes were timed only together. The median is now 12.8 to 13.4 ms against 11.1 to 12.7, so **about 0.8 ms remain**. The larger descriptors and 130 further page faults fit part of that. Twice the speed of `openssl s_client` would be 8 ms, and package initialization, the runtime's start and the two TLS handshakes take more CPU time than that in the profile.
+The two changes were timed only together. The median is now 12.8 to 13.4 ms against 11.1 to 12.7, so **about 0.8 ms remain**. The larger descriptors and 130 further page faults fit part of that. Twice the speed of `openssl s_client` would be 8 ms. Package initialization, the runtime's start and the two TLS handshakes alone take that much CPU time in the profile above.
 
 ## The download
 

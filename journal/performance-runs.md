@@ -415,6 +415,8 @@ Each series had a fresh machine with 32 cores, began with the older version, and
 
 A first series with `--runs 1` had starts of 14.0, 11.6 and 13.3 ms for 19bcf43, and 13.3, 12.7 and 14.5 with the early key. Its downloads had 4.6, 6.8 and 5.9 Gbit/s; 5.8, 5.2 and 4.5 with an Ack after 256 KiB; and 6.7, 5.1 and 4.7 after 1 MiB.
 
+**No difference in the published mix is resolved.** In windows of 12 s, 19bcf43 had 36.0 (30.3), 32.7 (29.5) and 35.3 (26.8) µs for a message, and 6b3004db 37.1 (32.3), 36.6 (31.3) and 32.2 (29.7). The totals were 302, 289 and 295 against 297, 314 and 278, and no wait exceeded 2 s. One profile of each version on three saturated cores had no new large item, and the review of the receive buffer took 1.2 and 1.5%. Interrupts took over 30% and the sending system calls about 30%, so twice HAProxy's rate needs fewer packets, not cheaper code. Nothing was changed for this row.
+
 **Session setup is not slower than in 0.2.0** for the gateway. With `--runs 2`, 0.2.0 had 1,353, 1,225 and 1,237 sessions per CPU-second, and 6b3004db 1,319, 1,254 and 1,273. The medians for one session were 4.6, 4.6 and 4.9 ms against 4.7 in each run. The clients' CPU time for a session rose from 1.76 to 1.81 ms to 2.06 to 2.10, which is not traced.
 
 ### Gateways fail at peak traffic
