@@ -21,6 +21,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [client-run-queue.md](client-run-queue.md) | Stalls inside the client's process |
 | [client-stream.md](client-stream.md) | The client's stream |
 | [cold-start.md](cold-start.md) | Starting the whole fleet at once |
+| [connect-cost.md](connect-cost.md) | The start and the download of `ovgate connect` |
 | [connections-after-a-cut.md](connections-after-a-cut.md) | Connections that did not end after a gateway's loss or a cut |
 | [control-message-overload.md](control-message-overload.md) | Repeats must not sustain an overload |
 | [control-restart.md](control-restart.md) | The control plane's restart with 400,000 VMs |

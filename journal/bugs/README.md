@@ -208,6 +208,7 @@
 | [moved-passthrough-sessions-uncounted.md](moved-passthrough-sessions-uncounted.md) | After an upgrade in place, moved `passthrough` sessions counted for no backend |
 | [moved-session-recovered-again.md](moved-session-recovered-again.md) | A session that had moved was recovered a second time, also after its deletion |
 | [nat-reset-loses-sessions-behind-one-link.md](nat-reset-loses-sessions-behind-one-link.md) | A NAT's reset lost a third of the sessions behind one link |
+| [near-clients-take-the-window-memory.md](near-clients-take-the-window-memory.md) | Idle near clients take the memory of distant uploads |
 | [new-bridge-floods-session-bytes.md](new-bridge-floods-session-bytes.md) | A bridge that no agent had seen flooded session bytes |
 | [new-tenant-lists-former-session.md](new-tenant-lists-former-session.md) | A new tenant listed a session of the deleted tenant of that name |
 | [offer-key-in-xml.md](offer-key-in-xml.md) | A host that has read a domain's XML can take its packets |
@@ -235,6 +236,7 @@
 | [paused-vm-without-coverage.md](paused-vm-without-coverage.md) | A paused VM counted as covered although its host was unheard |
 | [peer-process-counts-as-replacement.md](peer-process-counts-as-replacement.md) | A client took the other process of an upgrade in place for its gateway's replacement |
 | [placement-keeps-old-signature.md](placement-keeps-old-signature.md) | A restored store refused the placements of a replaced signer |
+| [placement-resets-a-returned-vm.md](placement-resets-a-returned-vm.md) | `vm place` on a former host resets the sessions without a rollback |
 | [placement-splices-a-stream.md](placement-splices-a-stream.md) | After a rollback with `vm place` or a new offer, a session delivers a spliced stream and exits with 0 |
 | [pool-cancel-request-is-lost.md](pool-cancel-request-is-lost.md) | With pgx over `DialContext`, a canceled statement ran on and committed |
 | [port-uses-lost-with-gateways.md](port-uses-lost-with-gateways.md) | A public port lost its quarantine if no gateway process outlived a restore |

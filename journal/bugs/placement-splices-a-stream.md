@@ -12,7 +12,7 @@
 2. A route keeps the last run of every host that a QEMU migration has left. With only the previous host, the splice remained once the destination had stopped under an offer of its own.
 3. An offer first withdraws the earlier one if the guest has stopped under that. An offer that is only repeated takes no epoch from its destination.
 
-**Cost.** A placement does not tell a rollback from a real migration back that the gateway has missed, so it resets those sessions too. A wrong byte would be worse. Placements on other hosts, and after handoffs of the API, keep their sessions.
+**Cost.** A placement does not tell a rollback from a real migration back that the gateway has missed, so it resets those sessions too, unless [the source has announced its copy's exit](placement-resets-a-returned-vm.md). A wrong byte would be worse. Placements on other hosts, and after handoffs of the API, keep their sessions.
 
 **What remains.** The third part needs a source's agent that has seen the stop, and has not restarted since. An earlier placement, while the guest is on the destination, still clears what the gateway knows.
 

@@ -34,14 +34,15 @@ func (run guestRun) isForkOf(earlier guestRun) bool {
 // recordDeparture precedes the change of r.location to next.
 func (r *route) recordDeparture(next model.Location) {
 	if next.Generation != r.location.Generation {
-		// A placement does not tell a rollback from a migration back that this gateway has missed.
+		// A placement does not tell a rollback from a migration back that this gateway has missed, unless the stopped copy has exited.
+		mayBeRollback := next.State != model.StateDeleted && r.exitedEpochs[next.Host.Endpoint] < r.getLastEpoch(next.Host.Endpoint)
 		for _, leg := range slices.Clone(r.legs) {
-			if leg.isRelaying() && next.State != model.StateDeleted && leg.isAheadOf(next.Host.Endpoint) {
+			if mayBeRollback && leg.isRelaying() && leg.isAheadOf(next.Host.Endpoint) {
 				leg.failRolledBackSession()
 			}
 		}
 		// The epochs of two generations have no order.
-		r.formerRun, r.forkedEpochs = guestRun{}, nil
+		r.formerRun, r.forkedEpochs, r.exitedEpochs = guestRun{}, nil, nil
 		for _, leg := range r.legs {
 			leg.lastProgress = guestRun{}
 		}
@@ -58,17 +59,40 @@ func (r *route) recordDeparture(next model.Location) {
 	}
 }
 
-// isAheadOf reports whether the connection has advanced in a fork of the guest's last known run on host.
-func (leg *guestLeg) isAheadOf(host netip.AddrPort) bool {
-	r := leg.route
+// NotifyExit records that the process has exited which ran vm on host up to epoch.
+func (loop *Loop) NotifyExit(vm model.VMID, host netip.AddrPort, generation model.Generation, epoch model.Epoch) {
+	loop.postTask(func() {
+		if r := loop.routes[vm]; r != nil {
+			r.recordExit(host, generation, epoch)
+		}
+	})
+}
+
+func (r *route) recordExit(host netip.AddrPort, generation model.Generation, epoch model.Epoch) {
+	if generation != r.location.Generation || epoch <= r.exitedEpochs[host] {
+		return
+	}
+	if r.exitedEpochs == nil {
+		r.exitedEpochs = map[netip.AddrPort]model.Epoch{}
+	}
+	r.exitedEpochs[host] = epoch
+}
+
+// getLastEpoch returns the epoch of the guest's last known run on host, or 0.
+func (r *route) getLastEpoch(host netip.AddrPort) model.Epoch {
 	switch host {
 	case r.location.Host.Endpoint:
-		return leg.lastProgress.isForkOf(newGuestRun(r.location))
+		return r.location.Epoch
 	case r.formerRun.host:
-		return leg.lastProgress.isForkOf(r.formerRun)
+		return r.formerRun.epoch
 	}
-	epoch, isForked := r.forkedEpochs[host]
-	return isForked && leg.lastProgress.isForkOf(guestRun{host, epoch})
+	return r.forkedEpochs[host]
+}
+
+// isAheadOf reports whether the connection has advanced in a fork of the guest's last known run on host.
+func (leg *guestLeg) isAheadOf(host netip.AddrPort) bool {
+	epoch := leg.route.getLastEpoch(host)
+	return epoch != 0 && leg.lastProgress.isForkOf(guestRun{host, epoch})
 }
 
 // admitSegment reports whether the connection may take a segment of run, which differs from lastProgress, and updates that.

@@ -100,7 +100,9 @@ func TestLateSegmentOfAHandoffIsAccepted(t *testing.T) {
 func TestPlacementEndsOnlyASessionThatIsAheadOfItsHost(t *testing.T) {
 	const progress = header.TCPFlagAck | header.TCPFlagFin
 	for name, test := range map[string]struct {
-		destinationEpoch                                                       model.Epoch
+		destinationEpoch, exitedEpoch                                          model.Epoch
+		exitedGeneration                                                       model.Generation
+		hasRunTwice                                                            bool
 		destinationFlags                                                       header.TCPFlags
 		missesDestination, hasLeft, hasReturned, isOnThirdHost, isExpectedOpen bool
 	}{
@@ -112,10 +114,19 @@ func TestPlacementEndsOnlyASessionThatIsAheadOfItsHost(t *testing.T) {
 		"rollback of an idle session":       {destinationEpoch: 1001, destinationFlags: header.TCPFlagAck, isExpectedOpen: true},
 		"after a migration back":            {destinationEpoch: 1001, destinationFlags: progress, hasReturned: true, isExpectedOpen: true},
 		"on a third host":                   {destinationEpoch: 1001, destinationFlags: progress, isOnThirdHost: true, isExpectedOpen: true},
+		"after the source's exit":           {destinationEpoch: 1001, destinationFlags: progress, exitedEpoch: 2, isExpectedOpen: true},
+		"after an exit and two migrations":  {destinationEpoch: 1001, destinationFlags: progress, exitedEpoch: 2, hasLeft: true, isExpectedOpen: true},
+		"exit of an earlier process":        {destinationEpoch: 3001, destinationFlags: progress, exitedEpoch: 2, hasRunTwice: true},
+		"exit in another generation":        {destinationEpoch: 1001, destinationFlags: progress, exitedEpoch: 2, exitedGeneration: 5},
 		"after a handoff":                   {destinationEpoch: 2, destinationFlags: progress, isExpectedOpen: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			guest := startMigratingGuest(t)
+			guest.leg.route.recordExit(guest.source.Endpoint, test.exitedGeneration, test.exitedEpoch)
+			if test.hasRunTwice {
+				guest.announceRun(guest.destination, 1001, 0)
+				guest.announceRun(guest.source, 2001, 0)
+			}
 			if !test.missesDestination {
 				guest.announceRun(guest.destination, test.destinationEpoch, 0)
 			}

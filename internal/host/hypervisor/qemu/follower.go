@@ -344,7 +344,7 @@ func (f *Follower) resumeAtFrame(ctx context.Context, watcher *redirect.FrameWat
 	})
 }
 
-// release ends the follower and the VM's stay on this host. It announces nothing, because the exit of
+// release ends the follower and the VM's stay on this host. It announces no location, because the exit of
 // a process does not tell a VM that was destroyed from one that runs elsewhere.
 func (f *Follower) release() error {
 	f.mutex.Lock()
@@ -355,6 +355,9 @@ func (f *Follower) release() error {
 		f.agent.KeepReplays(f.ID, f.record.Destination.Name)
 		// There are connections only if the agent has missed the guest's stop.
 		f.agent.SendConnections(f.ID, wire.DecodeHost(f.record.Destination), f.agent.EncodeConnections(f.ID))
+	}
+	if f.record.ReservedEpoch != 0 && f.process.HasExited() {
+		f.agent.AnnounceExit(f.ID)
 	}
 	return cmp.Or(f.agent.ReleaseVM(f.ID), f.link.RemoveFilters())
 }
