@@ -195,3 +195,15 @@ A script for the stall after a series of pauses on a long route was meant as the
 The tests that changed with the fixes to revocations were read separately. One was weaker: `rules_test.go` no longer expects a revocation for a token that is gone. A gateway of 0.2.0 needs that record, so `user revoke` leaves such a session open there. To restore it, the command would have to list the sessions again, which [the design](revocation-predicates.md) removed, and only for older programs. It is an upgrade step instead.
 
 `test/knownbugs` used to accept any race that did not show. It now repeats one up to six times, and requires its symptom. Two older cases, of one client in 300,000 and one in 8,000, did not show in six runs each on busy cores. They keep the former rule.
+
+## Eleventh review
+
+Two independent readings, of the tests that changed from 6c02e495 to db2e2a3a. The others were as strict, or follow a changed window size.
+
+| Change | Judgment |
+| --- | --- |
+| `TestDialsBackOffWhileNoBrokerAnswers` allows 300 connections instead of 120 in three cases. | **Looser.** The old limit asserted the backoff of 30 s after a mere silence, which was [the bug](bugs/dial-waits-after-the-brokers-return.md). |
+| `TestPlacementAtALowerEpochKeepsTheSession` became a test with the opposite expectation. | It expected a spliced stream to continue. The promise that it also covered [was restored](bugs/placement-resets-a-returned-vm.md). |
+| `TestSilenceEndsNoSessionAfterANewTransfer` has a higher count of transfers only if that is final. | **One case is gone**, and has no successor. |
+| The firewall's test lost two waits. | One reader saw it fail without its fix. The other thinks that it can now pass without reaching its trigger. |
+| `TestUpgradeAndRollBack` checks fewer processes if the old release is not 19bcf43. | The default is unchanged. |
