@@ -17,8 +17,18 @@
 
 None of these was built.
 
+A first version asked for the exit after it had canceled the follower's context, which closes the process's descriptor. It missed 2 of 8 exits.
+
 **Cost.** One new message, which 0.2.0 ignores, and four datagrams to each gateway for each QEMU migration.
 
-**What remains.** The reset, if the agent is of 0.2.0, or is down or cut off at the exit.
+**The independent test of this fix** found three spliced streams that the reset had prevented. 0.2.0 has no protection against them either.
+
+| After the migration from A to B | State |
+| --- | --- |
+| B dies. A is continued, migrates to a new process on A, and is placed. | Fixed: the exit of a guest that has run again under the same offer is not announced. Two attempts to read that from the role failed, because the guest pauses again. Only the tester's script shows that. |
+| The migration went through a file. B dies, and the file is restored on A and placed. | Open. The same file on a third host was never noticed. |
+| The guest returns to A without an offer and is placed. That copy dies, and B is continued and placed. | Open: a placement clears the route's history, as it does on a third host. |
+
+**What remains.** Those two, and the reset if the agent is of 0.2.0, misses the guest's stop, or is down or cut off at the exit, or if the guest has stopped twice under its offer.
 
 **Tests.** `TestPlacementEndsOnlyASessionThatIsAheadOfItsHost`, and the unchanged step `unplaced guest` of `TestGuestTimers`.

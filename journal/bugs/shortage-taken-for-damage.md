@@ -8,6 +8,6 @@
 
 Repeating the read a few times was rejected, because it only moves the threshold. Waiting for any damaged majority was too: those files are lost for certain, and the operator could only accept that. A member of 0.2.0 ignores the mark.
 
-The independent test of this fix found one more path: bbolt discards the error of reading its header, and reports an invalid database. The store now reads the header first. A transient error in a later page arrives as SIGBUS and still counts as damage, unless the concurrent checksum of the file gets it too.
+The independent test of this fix found one more path: bbolt discards the error of reading its header, and reports an invalid database. The store now reads the header first. A transient error in a later page arrives as SIGBUS and still counts as damage, unless the concurrent checksum of the file gets it too. So does an injected error that spares the first read of the header and hits bbolt's.
 
 **Tests.** `store.TestFailedReadOfTheHeaderIsReported`, `store.TestShortageOfDescriptorsIsNoDamage`, `store.TestUnreadableMajorityLosesNoWrite` and `store.TestPlanStart`.

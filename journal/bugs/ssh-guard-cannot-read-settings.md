@@ -12,7 +12,7 @@ To refuse whenever no ssh is found would end the use of paramiko and libssh, whi
 
 **Cost.** Both uses fail also if the user shares no connections. docs/cli.md has the options that they need.
 
-The independent test of this fix reached the wrong tenant with a proxy of another user, and below a script in a PID namespace that keeps the outer `/proc`. In both, the search for ssh ended at an executable that it could not read. The proxy now also follows the names and parent IDs in `/proc`, which everyone can read, and fails if they lead to an ssh.
+The independent test of this fix reached the wrong tenant with a proxy of another user, and below a script in a PID namespace that keeps the outer `/proc`. In both, the search for ssh ended at an executable that it could not read. The proxy now also follows the names and parent IDs in `/proc`, which everyone can read, and fails if they lead to an ssh through a process that it cannot read. A first version lacked that condition, and refused an `ssh` that is a link to another name.
 
 **What remains.** An unprivileged proxy below a container's first process cannot read that process's stdin, and so still misses the client. From reading: `Include /dev/stdin`, a file that changes between the two evaluations, and a wrapper that copies the stream into another pipe inside the namespace.
 

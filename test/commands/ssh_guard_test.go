@@ -3,6 +3,7 @@ package commands_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -37,6 +38,14 @@ func TestSSHProxyRefusesSettingsThatItCannotRead(t *testing.T) {
 		option := fmt.Sprintf("ProxyCommand=%s sh -c '%s %%p; true'", wrapper, connect)
 		expectFailure(t, runSSH("", "-F", server.ClientConfigFile, "-o", option, server.HostName), "another PID namespace cannot be checked")
 	}
+
+	// The proxy can read a client whose executable has another name, and so does not refuse it.
+	sshPath, err := exec.LookPath("ssh")
+	check(t, err)
+	check(t, exec.Command("cp", sshPath, filepath.Join(directory, "ssh.openssh")).Run())
+	check(t, os.Symlink("ssh.openssh", filepath.Join(directory, "ssh")))
+	_, err = harness.Run(cluster.NewCommand("env", filepath.Join(directory, "ssh"), "-F", server.ClientConfigFile, server.HostName, "true"))
+	check(t, err)
 
 	// ssh and its proxy each evaluate the line, and so does a connect that takes itself for the proxy.
 	for producer, expectedCount := range map[string]int{"": 2, "true|": 3} {

@@ -36,14 +36,14 @@ func readStatus(entry string) (name string, parentID int, err error) {
 // hasUnreachableClient reports whether /proc shows an ancestor named ssh that FindClient cannot reach: a process
 // between the two belongs to another user, or /proc is that of an outer PID namespace.
 func hasUnreachableClient() bool {
-	if _, isFound := findClientFrom(os.Getppid()); isFound {
-		return false
-	}
 	name, parentID, err := readStatus("self")
+	isUnreachable := parentID != os.Getppid()
 	for err == nil && name != "ssh" && parentID != 0 {
+		_, readErr := readProcess(parentID)
+		isUnreachable = isUnreachable || readErr != nil
 		name, parentID, err = readStatus(strconv.Itoa(parentID))
 	}
-	return name == "ssh"
+	return name == "ssh" && isUnreachable
 }
 
 // IsClientHidden reports whether stdin is a pipe or a socket that may lead to a client which FindClient cannot find:
