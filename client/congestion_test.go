@@ -108,6 +108,18 @@ func TestLagOfTheProcessDelaysNoRecovery(t *testing.T) {
 	})
 }
 
+func TestSpentBudgetDelaysNoVerdictOfASuspectedGateway(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet, _ := startLateFleet(t, 8, 40*time.Millisecond, Options{})
+		holder := fleet.gateways[0]
+		fleet.conn.monitor.getBudget(holder.incarnation).allowWitnesses(witnessBurst, witnessBurst)
+		holder.issueVerdict(false)
+		start := time.Now()
+		fleet.leg.send(encodeFrame(frame.TypeSuspected, nil))
+		fleet.requireGatewayLost(t, start, pollInterval*3/4)
+	})
+}
+
 func TestLagOfTheProcessPreventsTCPQueries(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		fleet, network := startOutage(t, true)

@@ -249,6 +249,12 @@ func (budget *queryBudget) allowWitnesses(count, burst int) int {
 	return budget.takeTokens(bucketWitnesses, count, burst, pollInterval)
 }
 
+func (budget *queryBudget) refillWitnesses() {
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	budget.buckets[bucketWitnesses] = 0
+}
+
 // streamPermit allows one TCP query.
 type streamPermit struct {
 	// budget is nil unless refundToken returns a token to its bucket. Where datagrams pass, even an answered TCP query is a waste.

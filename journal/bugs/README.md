@@ -365,6 +365,7 @@
 | [slow-disk-stalls-migration.md](slow-disk-stalls-migration.md) | A slow disk stalled a libvirt migration |
 | [slow-guest-outlasts-tickles.md](slow-guest-outlasts-tickles.md) | A slow guest outlasted its tickles |
 | [soak-stall-and-growth.md](soak-stall-and-growth.md) | A soak had a stall, a late compaction and rising memory |
+| [spent-budget-delays-a-partitions-reset.md](spent-budget-delays-a-partitions-reset.md) | A spent budget of queries delays the reset on a partition's losing side |
 | [ssh-alias-shared-connection.md](ssh-alias-shared-connection.md) | An ssh alias ran its command in the previous tenant |
 | [ssh-alias-with-suffix.md](ssh-alias-with-suffix.md) | An alias named VM.ovgate ignored its HostName |
 | [ssh-block-changes-other-hosts.md](ssh-block-changes-other-hosts.md) | `config-ssh` changed the settings of other hosts |
