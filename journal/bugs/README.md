@@ -196,6 +196,7 @@
 | [longer-route-with-smaller-mtu.md](longer-route-with-smaller-mtu.md) | A longer route with a smaller MTU stalled downloads |
 | [lost-external-store.md](lost-external-store.md) | Running control nodes accepted an external etcd that had lost their records |
 | [lost-neighbors-delay-resets.md](lost-neighbors-delay-resets.md) | Lost clients on the public segment delayed the resets of all others |
+| [lost-window-steps-slow-a-guest.md](lost-window-steps-slow-a-guest.md) | Lost window steps slow a blocked guest to some hundred bytes a second |
 | [maintenance-batch-exceeds-request-size.md](maintenance-batch-exceeds-request-size.md) | About 900 records of ended gateway processes make the store's maintenance fail at every attempt |
 | [mass-failover-misses-its-timeout.md](mass-failover-misses-its-timeout.md) | A mass failover missed its 30 s, because the clients' queries took the link |
 | [member-blocks-token-deletion.md](member-blocks-token-deletion.md) | A member could keep its admin from deleting tokens |

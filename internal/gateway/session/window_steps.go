@@ -19,6 +19,9 @@ const (
 	// A guest may have lowered that limit. Since a step costs about ten packets, the short interval applies only at first.
 	earlyWindowStepInterval = 2 * time.Second
 	earlyWindowStepDuration = 10 * time.Minute
+	// A step that takes longer than maxWindowStepDuration may have been lost, which ends the short interval.
+	// Repeated losses among steps lower BBR's pacing rate to some hundred bytes a second.
+	maxWindowStepDuration = earlyWindowStepInterval + time.Second
 )
 
 // reopenGuestWindow lets a blocked guest send one more tcp.WindowUnit, if that is due and the account covers it.
@@ -28,8 +31,9 @@ func (s *streams) reopenGuestWindow(now time.Duration) {
 	if !isBlocked || min(MaxSteppedWindow-window.Size(), s.account.getAvailable()) < tcp.WindowUnit {
 		return
 	}
+	s.hasLateStep = s.windowStepAt > s.ToClient.LastProgress && (s.hasLateStep || now-s.windowStepAt > maxWindowStepDuration)
 	interval := windowStepInterval
-	if now-s.ToClient.LastProgress < earlyWindowStepDuration {
+	if now-s.ToClient.LastProgress < earlyWindowStepDuration && !s.hasLateStep {
 		interval = earlyWindowStepInterval
 	}
 	if dueAt := max(s.windowStepAt, s.ToClient.LastProgress) + interval; now < dueAt {

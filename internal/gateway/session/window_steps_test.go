@@ -47,6 +47,16 @@ func TestBlockedGuestProgressesThroughEachOutage(t *testing.T) {
 	}
 }
 
+func TestLateWindowStepEndsTheShortInterval(t *testing.T) {
+	x := openTransfer(newLimits(1 << 30).GetAccount("tenant"))
+	x.OnClientCredit(frame.MaxWindow, x.now)
+	x.blockGuest(10 * time.Second)
+	x.now += 2 * maxWindowStepDuration
+	if wait := x.blockGuest(3 * time.Minute); wait < windowStepInterval-time.Second || wait > windowStepInterval {
+		t.Errorf("the guest waited %s after a late step, expected %s", wait, windowStepInterval)
+	}
+}
+
 // A gateway of 0.2.0 lets the window grow to tcp.MaxWindow.
 func TestFullWindowOfAnEarlierHolderStillGetsSteps(t *testing.T) {
 	x := openTransfer(newLimits(1 << 30).GetAccount("tenant"))
