@@ -111,27 +111,11 @@ func (inc *incarnation) handlePeerMessage(sender *mesh.Peer, message *ovgatev1.M
 		inc.recoveries.exchanges.handleAnswer(sender, body.FailoverAnswer)
 	case *ovgatev1.MeshMessage_HolderQuery:
 		inc.answerHolderQuery(sender, body.HolderQuery)
-	case *ovgatev1.MeshMessage_GuestExit:
-		inc.handleGuestExit(sender, body.GuestExit)
 	case *ovgatev1.MeshMessage_UnknownVm:
 		if vm, err := model.DecodeVMID(body.UnknownVm.VmId); err == nil {
 			inc.locations.updateTable(func(table *locator.Table, now time.Duration) { table.ReportUnknown(sender.Name, vm, now) })
 		}
 	}
-}
-
-func (inc *incarnation) handleGuestExit(sender *mesh.Peer, exit *ovgatev1.GuestExit) {
-	vm, err := model.DecodeVMID(exit.VmId)
-	if err != nil {
-		return
-	}
-	inc.locations.updateTable(func(table *locator.Table, _ time.Duration) {
-		if table.HasUsers(vm) {
-			for _, loop := range inc.loops {
-				loop.NotifyExit(vm, sender.Endpoint, model.Generation(exit.Generation), model.Epoch(exit.Epoch))
-			}
-		}
-	})
 }
 
 // getFeedLag is mesh.Config.GetFeedLag.

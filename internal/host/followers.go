@@ -137,22 +137,6 @@ func (agent followerAgent) EncodeConnections(id model.VMID) []byte {
 	return nil
 }
 
-// AnnounceExit repeats its datagram without awaiting an answer. A gateway that misses all takes a placement here for a rollback.
-func (agent followerAgent) AnnounceExit(id model.VMID) {
-	location := agent.GetEntry(id).Location
-	exit := &ovgatev1.GuestExit{VmId: id[:], Generation: uint64(location.Generation), Epoch: uint64(location.Epoch)}
-	agent.goroutines.Go(func() {
-		for _, delay := range []time.Duration{0, time.Second, 4 * time.Second, 16 * time.Second} {
-			if !wait.Sleep(agent.ctx, delay) {
-				return
-			}
-			for _, gateway := range agent.mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY) {
-				agent.mesh.Send(gateway, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_GuestExit{GuestExit: exit}})
-			}
-		}
-	})
-}
-
 // SendConnections repeats the list, since a datagram may be lost and the first may only exchange the registrations.
 func (agent followerAgent) SendConnections(id model.VMID, destination model.Host, connections []byte) {
 	if len(connections) == 0 {

@@ -32,3 +32,5 @@ A first version asked for the exit after it had canceled the follower's context,
 **What remains.** Those two, and the reset if the agent is of 0.2.0, misses the guest's stop, or is down or cut off at the exit, or if the guest has stopped twice under its offer.
 
 **Tests.** `TestPlacementEndsOnlyASessionThatIsAheadOfItsHost`, and the unchanged step `unplaced guest` of `TestGuestTimers`.
+
+**Replaced.** [The check of the guest's lineage](../guest-lineage.md) has since replaced `GuestExit`, and ends both open cases. The reset remains only for guests without TCP timestamps.

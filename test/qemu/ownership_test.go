@@ -1,7 +1,9 @@
 package qemu
 
 import (
+	"errors"
 	"fmt"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +20,7 @@ func TestUnusualRuns(t *testing.T) {
 		{"withdrawal after a stop on the destination", func(t *testing.T) { s.testWithdrawalAfterStop(t, false) }},
 		{"withdrawal after a restart of the destination", func(t *testing.T) { s.testWithdrawalAfterStop(t, true) }},
 		{"new offer after a rollback", s.testOfferAfterRollback},
+		{"placement of an earlier copy", s.testPlacementOfEarlierCopy},
 		{"connection after the offer", s.testConnectionAfterOffer},
 		{"deletion on the source", s.testDeletionOnTheSource},
 		{"other process on the source", s.testOtherProcessOnTheSource},
@@ -78,6 +81,35 @@ func (s *scenario) testOfferAfterRollback(t *testing.T) {
 	s.requireOwner(t, source.host)
 	requireSuccess(t, source.host.newAgentCommand("withdraw", s.vmID))
 	requireSuccess(t, s.newSSHCommand("true"))
+}
+
+// testPlacementOfEarlierCopy leaves the gateways no history, so only the guest's TCP state shows the rollback.
+func (s *scenario) testPlacementOfEarlierCopy(t *testing.T) {
+	idle, advanced := s.startShellSession(t), s.startShellSession(t)
+	exchangeBytes := func(session shellSession) {
+		session.requestBytes(t, "", 10)
+		session.receiveBytes(t, 10)
+	}
+	exchangeBytes(idle)
+	exchangeBytes(advanced)
+	source, destination := s.guest, s.getOtherHost(s.guest.host).startMachine(t, true)
+	source.startBlackout(t, destination)
+	source.switchOver(t, "completed")
+	destination.waitForResume(t)
+	s.runOvgate(t, "vm", "place", s.vmID, "--host", destination.host.name)
+	waitForSuccess(t, func() *exec.Cmd { return destination.host.newAgentCommand(destination.listAttachArguments(s.vmID)...) })
+	exchangeBytes(advanced)
+	killProcess(t, destination.pid)
+	source.execute(t, "cont", "")
+	s.runOvgate(t, "vm", "place", s.vmID, "--host", source.host.name)
+	s.requireOwner(t, source.host)
+	exchangeBytes(idle)
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if count := s.runInGuest(t, fmt.Sprintf("netstat -tn | grep ':%d .*ESTABLISHED' | wc -l", advanced.port)); strings.TrimSpace(count) != "0" {
+			return errors.New("the earlier copy still has the connection that has advanced without it")
+		}
+		return nil
+	})
 }
 
 // testConnectionAfterOffer checks promise P3 for an idle connection whose gateway dies before it can show it to the destination.

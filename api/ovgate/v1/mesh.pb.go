@@ -176,7 +176,6 @@ type MeshMessage struct {
 	//	*MeshMessage_GuestReply
 	//	*MeshMessage_FallbackGrant
 	//	*MeshMessage_FallbackAck
-	//	*MeshMessage_GuestExit
 	//	*MeshMessage_SessionClaims
 	//	*MeshMessage_ClaimResults
 	//	*MeshMessage_HolderQuery
@@ -516,15 +515,6 @@ func (x *MeshMessage) GetFallbackAck() *FallbackAck {
 	return nil
 }
 
-func (x *MeshMessage) GetGuestExit() *GuestExit {
-	if x != nil {
-		if x, ok := x.Body.(*MeshMessage_GuestExit); ok {
-			return x.GuestExit
-		}
-	}
-	return nil
-}
-
 func (x *MeshMessage) GetSessionClaims() *SessionClaims {
 	if x != nil {
 		if x, ok := x.Body.(*MeshMessage_SessionClaims); ok {
@@ -743,10 +733,6 @@ type MeshMessage_FallbackAck struct {
 	FallbackAck *FallbackAck `protobuf:"bytes,68,opt,name=fallback_ack,json=fallbackAck,proto3,oneof"`
 }
 
-type MeshMessage_GuestExit struct {
-	GuestExit *GuestExit `protobuf:"bytes,69,opt,name=guest_exit,json=guestExit,proto3,oneof"`
-}
-
 type MeshMessage_SessionClaims struct {
 	SessionClaims *SessionClaims `protobuf:"bytes,70,opt,name=session_claims,json=sessionClaims,proto3,oneof"`
 }
@@ -846,8 +832,6 @@ func (*MeshMessage_GuestReply) isMeshMessage_Body() {}
 func (*MeshMessage_FallbackGrant) isMeshMessage_Body() {}
 
 func (*MeshMessage_FallbackAck) isMeshMessage_Body() {}
-
-func (*MeshMessage_GuestExit) isMeshMessage_Body() {}
 
 func (*MeshMessage_SessionClaims) isMeshMessage_Body() {}
 
@@ -1672,68 +1656,6 @@ func (x *UnknownVM) GetVmId() []byte {
 	return nil
 }
 
-// GuestExit goes from a host to the gateways when the QEMU process of an offered guest has exited. No copy
-// that ran on that host up to this epoch can continue, so a placement there is no rollback.
-type GuestExit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VmId          []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GuestExit) Reset() {
-	*x = GuestExit{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GuestExit) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GuestExit) ProtoMessage() {}
-
-func (x *GuestExit) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GuestExit.ProtoReflect.Descriptor instead.
-func (*GuestExit) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *GuestExit) GetVmId() []byte {
-	if x != nil {
-		return x.VmId
-	}
-	return nil
-}
-
-func (x *GuestExit) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *GuestExit) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
 // RateLimit goes from a gateway whose socket has overflowed to the host of one of its heaviest VMs. The host
 // applies it for one second. The gateway repeats it several times a second for as long as the limit lasts.
 type RateLimit struct {
@@ -1748,7 +1670,7 @@ type RateLimit struct {
 
 func (x *RateLimit) Reset() {
 	*x = RateLimit{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1682,7 @@ func (x *RateLimit) String() string {
 func (*RateLimit) ProtoMessage() {}
 
 func (x *RateLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1695,7 @@ func (x *RateLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateLimit.ProtoReflect.Descriptor instead.
 func (*RateLimit) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RateLimit) GetVmId() []byte {
@@ -1811,7 +1733,7 @@ type InventoryQuery struct {
 
 func (x *InventoryQuery) Reset() {
 	*x = InventoryQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1745,7 @@ func (x *InventoryQuery) String() string {
 func (*InventoryQuery) ProtoMessage() {}
 
 func (x *InventoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1758,7 @@ func (x *InventoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryQuery.ProtoReflect.Descriptor instead.
 func (*InventoryQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InventoryQuery) GetRound() uint64 {
@@ -1876,7 +1798,7 @@ type InventoryReply struct {
 
 func (x *InventoryReply) Reset() {
 	*x = InventoryReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1810,7 @@ func (x *InventoryReply) String() string {
 func (*InventoryReply) ProtoMessage() {}
 
 func (x *InventoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1823,7 @@ func (x *InventoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReply.ProtoReflect.Descriptor instead.
 func (*InventoryReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InventoryReply) GetRound() uint64 {
@@ -1943,7 +1865,7 @@ type IncomingDomain struct {
 
 func (x *IncomingDomain) Reset() {
 	*x = IncomingDomain{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +1877,7 @@ func (x *IncomingDomain) String() string {
 func (*IncomingDomain) ProtoMessage() {}
 
 func (x *IncomingDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +1890,7 @@ func (x *IncomingDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncomingDomain.ProtoReflect.Descriptor instead.
 func (*IncomingDomain) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IncomingDomain) GetGrant() *Signed {
@@ -1990,7 +1912,7 @@ type AbandonedDomain struct {
 
 func (x *AbandonedDomain) Reset() {
 	*x = AbandonedDomain{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +1924,7 @@ func (x *AbandonedDomain) String() string {
 func (*AbandonedDomain) ProtoMessage() {}
 
 func (x *AbandonedDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +1937,7 @@ func (x *AbandonedDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonedDomain.ProtoReflect.Descriptor instead.
 func (*AbandonedDomain) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AbandonedDomain) GetUuid() string {
@@ -2052,7 +1974,7 @@ type DomainConnections struct {
 
 func (x *DomainConnections) Reset() {
 	*x = DomainConnections{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +1986,7 @@ func (x *DomainConnections) String() string {
 func (*DomainConnections) ProtoMessage() {}
 
 func (x *DomainConnections) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +1999,7 @@ func (x *DomainConnections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainConnections.ProtoReflect.Descriptor instead.
 func (*DomainConnections) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DomainConnections) GetVmId() []byte {
@@ -2142,7 +2064,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2076,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2089,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GrantRequest) GetVmId() []byte {
@@ -2195,7 +2117,7 @@ type FallbackAck struct {
 
 func (x *FallbackAck) Reset() {
 	*x = FallbackAck{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2129,7 @@ func (x *FallbackAck) String() string {
 func (*FallbackAck) ProtoMessage() {}
 
 func (x *FallbackAck) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2142,7 @@ func (x *FallbackAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FallbackAck.ProtoReflect.Descriptor instead.
 func (*FallbackAck) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FallbackAck) GetVmId() []byte {
@@ -2251,7 +2173,7 @@ type GuestQuery struct {
 
 func (x *GuestQuery) Reset() {
 	*x = GuestQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2185,7 @@ func (x *GuestQuery) String() string {
 func (*GuestQuery) ProtoMessage() {}
 
 func (x *GuestQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2198,7 @@ func (x *GuestQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestQuery.ProtoReflect.Descriptor instead.
 func (*GuestQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{23}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GuestQuery) GetVmId() []byte {
@@ -2312,7 +2234,7 @@ type GuestReply struct {
 
 func (x *GuestReply) Reset() {
 	*x = GuestReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2246,7 @@ func (x *GuestReply) String() string {
 func (*GuestReply) ProtoMessage() {}
 
 func (x *GuestReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2259,7 @@ func (x *GuestReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestReply.ProtoReflect.Descriptor instead.
 func (*GuestReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{24}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GuestReply) GetNonce() uint64 {
@@ -2378,7 +2300,7 @@ type SessionClaim struct {
 
 func (x *SessionClaim) Reset() {
 	*x = SessionClaim{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2312,7 @@ func (x *SessionClaim) String() string {
 func (*SessionClaim) ProtoMessage() {}
 
 func (x *SessionClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2325,7 @@ func (x *SessionClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionClaim.ProtoReflect.Descriptor instead.
 func (*SessionClaim) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{25}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SessionClaim) GetConnection() uint64 {
@@ -2480,7 +2402,7 @@ type SessionClaims struct {
 
 func (x *SessionClaims) Reset() {
 	*x = SessionClaims{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2414,7 @@ func (x *SessionClaims) String() string {
 func (*SessionClaims) ProtoMessage() {}
 
 func (x *SessionClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2427,7 @@ func (x *SessionClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionClaims.ProtoReflect.Descriptor instead.
 func (*SessionClaims) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{26}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SessionClaims) GetVmId() []byte {
@@ -2559,7 +2481,7 @@ type ReplayNotice struct {
 
 func (x *ReplayNotice) Reset() {
 	*x = ReplayNotice{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2493,7 @@ func (x *ReplayNotice) String() string {
 func (*ReplayNotice) ProtoMessage() {}
 
 func (x *ReplayNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2506,7 @@ func (x *ReplayNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayNotice.ProtoReflect.Descriptor instead.
 func (*ReplayNotice) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{27}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplayNotice) GetConnection() uint64 {
@@ -2632,7 +2554,7 @@ type TransferNotice struct {
 
 func (x *TransferNotice) Reset() {
 	*x = TransferNotice{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2566,7 @@ func (x *TransferNotice) String() string {
 func (*TransferNotice) ProtoMessage() {}
 
 func (x *TransferNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2579,7 @@ func (x *TransferNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferNotice.ProtoReflect.Descriptor instead.
 func (*TransferNotice) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{28}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TransferNotice) GetSuccessor() uint64 {
@@ -2710,7 +2632,7 @@ type ClaimResult struct {
 
 func (x *ClaimResult) Reset() {
 	*x = ClaimResult{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2644,7 @@ func (x *ClaimResult) String() string {
 func (*ClaimResult) ProtoMessage() {}
 
 func (x *ClaimResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2657,7 @@ func (x *ClaimResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResult.ProtoReflect.Descriptor instead.
 func (*ClaimResult) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{29}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClaimResult) GetClaim() *SessionClaim {
@@ -2785,7 +2707,7 @@ type ClaimResults struct {
 
 func (x *ClaimResults) Reset() {
 	*x = ClaimResults{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2719,7 @@ func (x *ClaimResults) String() string {
 func (*ClaimResults) ProtoMessage() {}
 
 func (x *ClaimResults) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2732,7 @@ func (x *ClaimResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResults.ProtoReflect.Descriptor instead.
 func (*ClaimResults) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{30}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClaimResults) GetVmId() []byte {
@@ -2849,7 +2771,7 @@ type HolderQuery struct {
 
 func (x *HolderQuery) Reset() {
 	*x = HolderQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +2783,7 @@ func (x *HolderQuery) String() string {
 func (*HolderQuery) ProtoMessage() {}
 
 func (x *HolderQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +2796,7 @@ func (x *HolderQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderQuery.ProtoReflect.Descriptor instead.
 func (*HolderQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{31}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HolderQuery) GetVmId() []byte {
@@ -2918,7 +2840,7 @@ type HolderDenial struct {
 
 func (x *HolderDenial) Reset() {
 	*x = HolderDenial{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +2852,7 @@ func (x *HolderDenial) String() string {
 func (*HolderDenial) ProtoMessage() {}
 
 func (x *HolderDenial) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +2865,7 @@ func (x *HolderDenial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderDenial.ProtoReflect.Descriptor instead.
 func (*HolderDenial) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{32}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HolderDenial) GetDenied() *HolderQuery {
@@ -2972,7 +2894,7 @@ type SilenceQuery struct {
 
 func (x *SilenceQuery) Reset() {
 	*x = SilenceQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +2906,7 @@ func (x *SilenceQuery) String() string {
 func (*SilenceQuery) ProtoMessage() {}
 
 func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +2919,7 @@ func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceQuery.ProtoReflect.Descriptor instead.
 func (*SilenceQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{33}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SilenceQuery) GetIncarnation() uint64 {
@@ -3027,7 +2949,7 @@ type SilenceConfirmation struct {
 
 func (x *SilenceConfirmation) Reset() {
 	*x = SilenceConfirmation{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +2961,7 @@ func (x *SilenceConfirmation) String() string {
 func (*SilenceConfirmation) ProtoMessage() {}
 
 func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +2974,7 @@ func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceConfirmation.ProtoReflect.Descriptor instead.
 func (*SilenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{34}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SilenceConfirmation) GetIncarnation() uint64 {
@@ -3089,7 +3011,7 @@ type SilenceObjection struct {
 
 func (x *SilenceObjection) Reset() {
 	*x = SilenceObjection{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3023,7 @@ func (x *SilenceObjection) String() string {
 func (*SilenceObjection) ProtoMessage() {}
 
 func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3036,7 @@ func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceObjection.ProtoReflect.Descriptor instead.
 func (*SilenceObjection) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{35}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SilenceObjection) GetIncarnation() uint64 {
@@ -3148,7 +3070,7 @@ type VerdictQuery struct {
 
 func (x *VerdictQuery) Reset() {
 	*x = VerdictQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[36]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3082,7 @@ func (x *VerdictQuery) String() string {
 func (*VerdictQuery) ProtoMessage() {}
 
 func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[36]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3095,7 @@ func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictQuery.ProtoReflect.Descriptor instead.
 func (*VerdictQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{36}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *VerdictQuery) GetIncarnation() uint64 {
@@ -3193,7 +3115,7 @@ type RebootQuery struct {
 
 func (x *RebootQuery) Reset() {
 	*x = RebootQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[37]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3127,7 @@ func (x *RebootQuery) String() string {
 func (*RebootQuery) ProtoMessage() {}
 
 func (x *RebootQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[37]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3140,7 @@ func (x *RebootQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
 func (*RebootQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{37}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RebootQuery) GetId() uint64 {
@@ -3245,7 +3167,7 @@ type RebootReply struct {
 
 func (x *RebootReply) Reset() {
 	*x = RebootReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[38]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3179,7 @@ func (x *RebootReply) String() string {
 func (*RebootReply) ProtoMessage() {}
 
 func (x *RebootReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[38]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3192,7 @@ func (x *RebootReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
 func (*RebootReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{38}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RebootReply) GetId() uint64 {
@@ -3305,7 +3227,7 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x18ovgate/v1/failover.proto\x1a\x1bovgate/v1/publication.proto\"\xa8\x15\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x18ovgate/v1/failover.proto\x1a\x1bovgate/v1/publication.proto\"\xf1\x14\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -3343,9 +3265,7 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\vguest_reply\x18B \x01(\v2\x15.ovgate.v1.GuestReplyH\x00R\n" +
 	"guestReply\x12:\n" +
 	"\x0efallback_grant\x18C \x01(\v2\x11.ovgate.v1.SignedH\x00R\rfallbackGrant\x12;\n" +
-	"\ffallback_ack\x18D \x01(\v2\x16.ovgate.v1.FallbackAckH\x00R\vfallbackAck\x125\n" +
-	"\n" +
-	"guest_exit\x18E \x01(\v2\x14.ovgate.v1.GuestExitH\x00R\tguestExit\x12A\n" +
+	"\ffallback_ack\x18D \x01(\v2\x16.ovgate.v1.FallbackAckH\x00R\vfallbackAck\x12A\n" +
 	"\x0esession_claims\x18F \x01(\v2\x18.ovgate.v1.SessionClaimsH\x00R\rsessionClaims\x12>\n" +
 	"\rclaim_results\x18G \x01(\v2\x17.ovgate.v1.ClaimResultsH\x00R\fclaimResults\x12;\n" +
 	"\fholder_query\x18H \x01(\v2\x16.ovgate.v1.HolderQueryH\x00R\vholderQuery\x12>\n" +
@@ -3412,13 +3332,7 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\rLocationProbe\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\" \n" +
 	"\tUnknownVM\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\"V\n" +
-	"\tGuestExit\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"z\n" +
+	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\"z\n" +
 	"\tRateLimit\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12&\n" +
 	"\x0fdata_port_index\x18\x02 \x01(\rR\rdataPortIndex\x120\n" +
@@ -3567,7 +3481,7 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(ClaimOutcome)(0),           // 1: ovgate.v1.ClaimOutcome
@@ -3585,41 +3499,40 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*LocationAck)(nil),         // 13: ovgate.v1.LocationAck
 	(*LocationProbe)(nil),       // 14: ovgate.v1.LocationProbe
 	(*UnknownVM)(nil),           // 15: ovgate.v1.UnknownVM
-	(*GuestExit)(nil),           // 16: ovgate.v1.GuestExit
-	(*RateLimit)(nil),           // 17: ovgate.v1.RateLimit
-	(*InventoryQuery)(nil),      // 18: ovgate.v1.InventoryQuery
-	(*InventoryReply)(nil),      // 19: ovgate.v1.InventoryReply
-	(*IncomingDomain)(nil),      // 20: ovgate.v1.IncomingDomain
-	(*AbandonedDomain)(nil),     // 21: ovgate.v1.AbandonedDomain
-	(*DomainConnections)(nil),   // 22: ovgate.v1.DomainConnections
-	(*GrantRequest)(nil),        // 23: ovgate.v1.GrantRequest
-	(*FallbackAck)(nil),         // 24: ovgate.v1.FallbackAck
-	(*GuestQuery)(nil),          // 25: ovgate.v1.GuestQuery
-	(*GuestReply)(nil),          // 26: ovgate.v1.GuestReply
-	(*SessionClaim)(nil),        // 27: ovgate.v1.SessionClaim
-	(*SessionClaims)(nil),       // 28: ovgate.v1.SessionClaims
-	(*ReplayNotice)(nil),        // 29: ovgate.v1.ReplayNotice
-	(*TransferNotice)(nil),      // 30: ovgate.v1.TransferNotice
-	(*ClaimResult)(nil),         // 31: ovgate.v1.ClaimResult
-	(*ClaimResults)(nil),        // 32: ovgate.v1.ClaimResults
-	(*HolderQuery)(nil),         // 33: ovgate.v1.HolderQuery
-	(*HolderDenial)(nil),        // 34: ovgate.v1.HolderDenial
-	(*SilenceQuery)(nil),        // 35: ovgate.v1.SilenceQuery
-	(*SilenceConfirmation)(nil), // 36: ovgate.v1.SilenceConfirmation
-	(*SilenceObjection)(nil),    // 37: ovgate.v1.SilenceObjection
-	(*VerdictQuery)(nil),        // 38: ovgate.v1.VerdictQuery
-	(*RebootQuery)(nil),         // 39: ovgate.v1.RebootQuery
-	(*RebootReply)(nil),         // 40: ovgate.v1.RebootReply
-	(*Signed)(nil),              // 41: ovgate.v1.Signed
-	(*ConnectionUpdate)(nil),    // 42: ovgate.v1.ConnectionUpdate
-	(*ConnectionAck)(nil),       // 43: ovgate.v1.ConnectionAck
-	(*HealthReport)(nil),        // 44: ovgate.v1.HealthReport
-	(*FailoverQuery)(nil),       // 45: ovgate.v1.FailoverQuery
-	(*FailoverAnswer)(nil),      // 46: ovgate.v1.FailoverAnswer
-	(*ReplayRequest)(nil),       // 47: ovgate.v1.ReplayRequest
-	(*ReplayPart)(nil),          // 48: ovgate.v1.ReplayPart
-	(*Location)(nil),            // 49: ovgate.v1.Location
-	(*ConnectionProgress)(nil),  // 50: ovgate.v1.ConnectionProgress
+	(*RateLimit)(nil),           // 16: ovgate.v1.RateLimit
+	(*InventoryQuery)(nil),      // 17: ovgate.v1.InventoryQuery
+	(*InventoryReply)(nil),      // 18: ovgate.v1.InventoryReply
+	(*IncomingDomain)(nil),      // 19: ovgate.v1.IncomingDomain
+	(*AbandonedDomain)(nil),     // 20: ovgate.v1.AbandonedDomain
+	(*DomainConnections)(nil),   // 21: ovgate.v1.DomainConnections
+	(*GrantRequest)(nil),        // 22: ovgate.v1.GrantRequest
+	(*FallbackAck)(nil),         // 23: ovgate.v1.FallbackAck
+	(*GuestQuery)(nil),          // 24: ovgate.v1.GuestQuery
+	(*GuestReply)(nil),          // 25: ovgate.v1.GuestReply
+	(*SessionClaim)(nil),        // 26: ovgate.v1.SessionClaim
+	(*SessionClaims)(nil),       // 27: ovgate.v1.SessionClaims
+	(*ReplayNotice)(nil),        // 28: ovgate.v1.ReplayNotice
+	(*TransferNotice)(nil),      // 29: ovgate.v1.TransferNotice
+	(*ClaimResult)(nil),         // 30: ovgate.v1.ClaimResult
+	(*ClaimResults)(nil),        // 31: ovgate.v1.ClaimResults
+	(*HolderQuery)(nil),         // 32: ovgate.v1.HolderQuery
+	(*HolderDenial)(nil),        // 33: ovgate.v1.HolderDenial
+	(*SilenceQuery)(nil),        // 34: ovgate.v1.SilenceQuery
+	(*SilenceConfirmation)(nil), // 35: ovgate.v1.SilenceConfirmation
+	(*SilenceObjection)(nil),    // 36: ovgate.v1.SilenceObjection
+	(*VerdictQuery)(nil),        // 37: ovgate.v1.VerdictQuery
+	(*RebootQuery)(nil),         // 38: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 39: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 40: ovgate.v1.Signed
+	(*ConnectionUpdate)(nil),    // 41: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),       // 42: ovgate.v1.ConnectionAck
+	(*HealthReport)(nil),        // 43: ovgate.v1.HealthReport
+	(*FailoverQuery)(nil),       // 44: ovgate.v1.FailoverQuery
+	(*FailoverAnswer)(nil),      // 45: ovgate.v1.FailoverAnswer
+	(*ReplayRequest)(nil),       // 46: ovgate.v1.ReplayRequest
+	(*ReplayPart)(nil),          // 47: ovgate.v1.ReplayPart
+	(*Location)(nil),            // 48: ovgate.v1.Location
+	(*ConnectionProgress)(nil),  // 49: ovgate.v1.ConnectionProgress
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	4,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
@@ -3627,65 +3540,64 @@ var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	13, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
 	14, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
 	15, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
-	35, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
-	36, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
-	38, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	41, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	39, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
-	40, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	34, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
+	35, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
+	37, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
+	40, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	38, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	39, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
 	7,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
 	8,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
-	42, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
-	43, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
-	37, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
+	41, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
+	42, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
+	36, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
 	9,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
 	10, // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
 	11, // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
-	41, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
-	18, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
-	19, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
-	17, // 22: ovgate.v1.MeshMessage.rate_limit:type_name -> ovgate.v1.RateLimit
-	20, // 23: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
-	22, // 24: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
-	23, // 25: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
-	41, // 26: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
-	21, // 27: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
-	25, // 28: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
-	26, // 29: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
-	41, // 30: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
-	24, // 31: ovgate.v1.MeshMessage.fallback_ack:type_name -> ovgate.v1.FallbackAck
-	16, // 32: ovgate.v1.MeshMessage.guest_exit:type_name -> ovgate.v1.GuestExit
-	28, // 33: ovgate.v1.MeshMessage.session_claims:type_name -> ovgate.v1.SessionClaims
-	32, // 34: ovgate.v1.MeshMessage.claim_results:type_name -> ovgate.v1.ClaimResults
-	33, // 35: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
-	34, // 36: ovgate.v1.MeshMessage.holder_denial:type_name -> ovgate.v1.HolderDenial
-	44, // 37: ovgate.v1.MeshMessage.health_report:type_name -> ovgate.v1.HealthReport
-	45, // 38: ovgate.v1.MeshMessage.failover_query:type_name -> ovgate.v1.FailoverQuery
-	46, // 39: ovgate.v1.MeshMessage.failover_answer:type_name -> ovgate.v1.FailoverAnswer
-	47, // 40: ovgate.v1.MeshMessage.replay_request:type_name -> ovgate.v1.ReplayRequest
-	48, // 41: ovgate.v1.MeshMessage.replay_part:type_name -> ovgate.v1.ReplayPart
-	41, // 42: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	6,  // 43: ovgate.v1.Heartbeat.feed_status:type_name -> ovgate.v1.FeedStatus
-	5,  // 44: ovgate.v1.Heartbeat.link_health:type_name -> ovgate.v1.LinkHealth
-	41, // 45: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
-	49, // 46: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 47: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	49, // 48: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	49, // 49: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
-	41, // 50: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
-	50, // 51: ovgate.v1.SessionClaim.progress:type_name -> ovgate.v1.ConnectionProgress
-	27, // 52: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
-	30, // 53: ovgate.v1.SessionClaims.notice:type_name -> ovgate.v1.TransferNotice
-	29, // 54: ovgate.v1.SessionClaims.replay_notice:type_name -> ovgate.v1.ReplayNotice
-	27, // 55: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
-	1,  // 56: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
-	31, // 57: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
-	33, // 58: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	40, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
+	17, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
+	18, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
+	16, // 22: ovgate.v1.MeshMessage.rate_limit:type_name -> ovgate.v1.RateLimit
+	19, // 23: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
+	21, // 24: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
+	22, // 25: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
+	40, // 26: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
+	20, // 27: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
+	24, // 28: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
+	25, // 29: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
+	40, // 30: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
+	23, // 31: ovgate.v1.MeshMessage.fallback_ack:type_name -> ovgate.v1.FallbackAck
+	27, // 32: ovgate.v1.MeshMessage.session_claims:type_name -> ovgate.v1.SessionClaims
+	31, // 33: ovgate.v1.MeshMessage.claim_results:type_name -> ovgate.v1.ClaimResults
+	32, // 34: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
+	33, // 35: ovgate.v1.MeshMessage.holder_denial:type_name -> ovgate.v1.HolderDenial
+	43, // 36: ovgate.v1.MeshMessage.health_report:type_name -> ovgate.v1.HealthReport
+	44, // 37: ovgate.v1.MeshMessage.failover_query:type_name -> ovgate.v1.FailoverQuery
+	45, // 38: ovgate.v1.MeshMessage.failover_answer:type_name -> ovgate.v1.FailoverAnswer
+	46, // 39: ovgate.v1.MeshMessage.replay_request:type_name -> ovgate.v1.ReplayRequest
+	47, // 40: ovgate.v1.MeshMessage.replay_part:type_name -> ovgate.v1.ReplayPart
+	40, // 41: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	6,  // 42: ovgate.v1.Heartbeat.feed_status:type_name -> ovgate.v1.FeedStatus
+	5,  // 43: ovgate.v1.Heartbeat.link_health:type_name -> ovgate.v1.LinkHealth
+	40, // 44: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	48, // 45: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 46: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	48, // 47: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	48, // 48: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
+	40, // 49: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
+	49, // 50: ovgate.v1.SessionClaim.progress:type_name -> ovgate.v1.ConnectionProgress
+	26, // 51: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
+	29, // 52: ovgate.v1.SessionClaims.notice:type_name -> ovgate.v1.TransferNotice
+	28, // 53: ovgate.v1.SessionClaims.replay_notice:type_name -> ovgate.v1.ReplayNotice
+	26, // 54: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
+	1,  // 55: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
+	30, // 56: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
+	32, // 57: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -3729,7 +3641,6 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_GuestReply)(nil),
 		(*MeshMessage_FallbackGrant)(nil),
 		(*MeshMessage_FallbackAck)(nil),
-		(*MeshMessage_GuestExit)(nil),
 		(*MeshMessage_SessionClaims)(nil),
 		(*MeshMessage_ClaimResults)(nil),
 		(*MeshMessage_HolderQuery)(nil),
@@ -3746,7 +3657,7 @@ func file_ovgate_v1_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -95,6 +95,58 @@ func (TransferStepKind) EnumDescriptor() ([]byte, []int) {
 	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{0}
 }
 
+// LineageCheck is a test that a guest must pass before its connection continues.
+type LineageCheck int32
+
+const (
+	LineageCheck_LINEAGE_CHECK_UNSPECIFIED LineageCheck = 0
+	// The guest fails only if it is behind what it has shown itself.
+	LineageCheck_LINEAGE_CHECK_LENIENT LineageCheck = 1
+	// It also fails if its sequence number is behind, or if it lacks the ACK for the previous copy's first data.
+	LineageCheck_LINEAGE_CHECK_STRICT LineageCheck = 2
+)
+
+// Enum value maps for LineageCheck.
+var (
+	LineageCheck_name = map[int32]string{
+		0: "LINEAGE_CHECK_UNSPECIFIED",
+		1: "LINEAGE_CHECK_LENIENT",
+		2: "LINEAGE_CHECK_STRICT",
+	}
+	LineageCheck_value = map[string]int32{
+		"LINEAGE_CHECK_UNSPECIFIED": 0,
+		"LINEAGE_CHECK_LENIENT":     1,
+		"LINEAGE_CHECK_STRICT":      2,
+	}
+)
+
+func (x LineageCheck) Enum() *LineageCheck {
+	p := new(LineageCheck)
+	*p = x
+	return p
+}
+
+func (x LineageCheck) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LineageCheck) Descriptor() protoreflect.EnumDescriptor {
+	return file_ovgate_v1_transfer_proto_enumTypes[1].Descriptor()
+}
+
+func (LineageCheck) Type() protoreflect.EnumType {
+	return &file_ovgate_v1_transfer_proto_enumTypes[1]
+}
+
+func (x LineageCheck) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LineageCheck.Descriptor instead.
+func (LineageCheck) EnumDescriptor() ([]byte, []int) {
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{1}
+}
+
 // TransferHello binds a stream to two incarnations.
 type TransferHello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1714,8 +1766,10 @@ type ConnectionSnapshot struct {
 	Send            *SendSnapshot       `protobuf:"bytes,15,opt,name=send,proto3" json:"send,omitempty"`
 	Receive         *ReceiveSnapshot    `protobuf:"bytes,16,opt,name=receive,proto3" json:"receive,omitempty"`
 	Write           *GuestWriteSnapshot `protobuf:"bytes,17,opt,name=write,proto3" json:"write,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent in a failover, and from a gateway of 0.2.0.
+	Lineage       *LineageSnapshot `protobuf:"bytes,30,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConnectionSnapshot) Reset() {
@@ -1867,6 +1921,90 @@ func (x *ConnectionSnapshot) GetWrite() *GuestWriteSnapshot {
 	return nil
 }
 
+func (x *ConnectionSnapshot) GetLineage() *LineageSnapshot {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+// LineageSnapshot tells a guest from an earlier copy of it. Its timestamps are of the gateway's clock, or 0.
+type LineageSnapshot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DataTimestamp uint32                 `protobuf:"fixed32,1,opt,name=data_timestamp,json=dataTimestamp,proto3" json:"data_timestamp,omitempty"`
+	ProvenEcho    uint32                 `protobuf:"fixed32,2,opt,name=proven_echo,json=provenEcho,proto3" json:"proven_echo,omitempty"`
+	ExpectedEcho  uint32                 `protobuf:"fixed32,3,opt,name=expected_echo,json=expectedEcho,proto3" json:"expected_echo,omitempty"`
+	IsCopyNew     bool                   `protobuf:"varint,4,opt,name=is_copy_new,json=isCopyNew,proto3" json:"is_copy_new,omitempty"`
+	Check         LineageCheck           `protobuf:"varint,5,opt,name=check,proto3,enum=ovgate.v1.LineageCheck" json:"check,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LineageSnapshot) Reset() {
+	*x = LineageSnapshot{}
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LineageSnapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LineageSnapshot) ProtoMessage() {}
+
+func (x *LineageSnapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LineageSnapshot.ProtoReflect.Descriptor instead.
+func (*LineageSnapshot) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *LineageSnapshot) GetDataTimestamp() uint32 {
+	if x != nil {
+		return x.DataTimestamp
+	}
+	return 0
+}
+
+func (x *LineageSnapshot) GetProvenEcho() uint32 {
+	if x != nil {
+		return x.ProvenEcho
+	}
+	return 0
+}
+
+func (x *LineageSnapshot) GetExpectedEcho() uint32 {
+	if x != nil {
+		return x.ExpectedEcho
+	}
+	return 0
+}
+
+func (x *LineageSnapshot) GetIsCopyNew() bool {
+	if x != nil {
+		return x.IsCopyNew
+	}
+	return false
+}
+
+func (x *LineageSnapshot) GetCheck() LineageCheck {
+	if x != nil {
+		return x.Check
+	}
+	return LineageCheck_LINEAGE_CHECK_UNSPECIFIED
+}
+
 // SendSnapshot is the direction of a connection toward the guest.
 type SendSnapshot struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1894,7 +2032,7 @@ type SendSnapshot struct {
 
 func (x *SendSnapshot) Reset() {
 	*x = SendSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[19]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2044,7 @@ func (x *SendSnapshot) String() string {
 func (*SendSnapshot) ProtoMessage() {}
 
 func (x *SendSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[19]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2057,7 @@ func (x *SendSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendSnapshot.ProtoReflect.Descriptor instead.
 func (*SendSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SendSnapshot) GetUnacknowledged() uint32 {
@@ -2065,7 +2203,7 @@ type ReceiveSnapshot struct {
 
 func (x *ReceiveSnapshot) Reset() {
 	*x = ReceiveSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[20]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2215,7 @@ func (x *ReceiveSnapshot) String() string {
 func (*ReceiveSnapshot) ProtoMessage() {}
 
 func (x *ReceiveSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[20]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2228,7 @@ func (x *ReceiveSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiveSnapshot.ProtoReflect.Descriptor instead.
 func (*ReceiveSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReceiveSnapshot) GetFirst() uint32 {
@@ -2196,7 +2334,7 @@ type FragmentSnapshot struct {
 
 func (x *FragmentSnapshot) Reset() {
 	*x = FragmentSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[21]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2346,7 @@ func (x *FragmentSnapshot) String() string {
 func (*FragmentSnapshot) ProtoMessage() {}
 
 func (x *FragmentSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[21]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2359,7 @@ func (x *FragmentSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentSnapshot.ProtoReflect.Descriptor instead.
 func (*FragmentSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FragmentSnapshot) GetOffset() uint32 {
@@ -2258,7 +2396,7 @@ type GuestWriteSnapshot struct {
 
 func (x *GuestWriteSnapshot) Reset() {
 	*x = GuestWriteSnapshot{}
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[22]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2408,7 @@ func (x *GuestWriteSnapshot) String() string {
 func (*GuestWriteSnapshot) ProtoMessage() {}
 
 func (x *GuestWriteSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_transfer_proto_msgTypes[22]
+	mi := &file_ovgate_v1_transfer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2421,7 @@ func (x *GuestWriteSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestWriteSnapshot.ProtoReflect.Descriptor instead.
 func (*GuestWriteSnapshot) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_transfer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GuestWriteSnapshot) GetStart() uint32 {
@@ -2515,7 +2653,7 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\fcredit_limit\x18\x04 \x01(\x04R\vcreditLimit\x12 \n" +
 	"\fhas_sent_fin\x18\x05 \x01(\bR\n" +
 	"hasSentFin\x12!\n" +
-	"\fis_retaining\x18\x06 \x01(\bR\visRetaining\"\xba\x05\n" +
+	"\fis_retaining\x18\x06 \x01(\bR\visRetaining\"\xf0\x05\n" +
 	"\x12ConnectionSnapshot\x12\x19\n" +
 	"\bhas_sack\x18\x01 \x01(\bR\ahasSack\x12(\n" +
 	"\x10is_passive_close\x18\x02 \x01(\bR\x0eisPassiveClose\x12\x1b\n" +
@@ -2536,7 +2674,15 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"loss_at_ns\x18\x0e \x01(\x03R\blossAtNs\x12+\n" +
 	"\x04send\x18\x0f \x01(\v2\x17.ovgate.v1.SendSnapshotR\x04send\x124\n" +
 	"\areceive\x18\x10 \x01(\v2\x1a.ovgate.v1.ReceiveSnapshotR\areceive\x123\n" +
-	"\x05write\x18\x11 \x01(\v2\x1d.ovgate.v1.GuestWriteSnapshotR\x05write\"\xad\x05\n" +
+	"\x05write\x18\x11 \x01(\v2\x1d.ovgate.v1.GuestWriteSnapshotR\x05write\x124\n" +
+	"\alineage\x18\x1e \x01(\v2\x1a.ovgate.v1.LineageSnapshotR\alineage\"\xcd\x01\n" +
+	"\x0fLineageSnapshot\x12%\n" +
+	"\x0edata_timestamp\x18\x01 \x01(\aR\rdataTimestamp\x12\x1f\n" +
+	"\vproven_echo\x18\x02 \x01(\aR\n" +
+	"provenEcho\x12#\n" +
+	"\rexpected_echo\x18\x03 \x01(\aR\fexpectedEcho\x12\x1e\n" +
+	"\vis_copy_new\x18\x04 \x01(\bR\tisCopyNew\x12-\n" +
+	"\x05check\x18\x05 \x01(\x0e2\x17.ovgate.v1.LineageCheckR\x05check\"\xad\x05\n" +
 	"\fSendSnapshot\x12&\n" +
 	"\x0eunacknowledged\x18\x01 \x01(\aR\x0eunacknowledged\x12)\n" +
 	"\x10outstanding_size\x18\x02 \x01(\rR\x0foutstandingSize\x12\x12\n" +
@@ -2603,7 +2749,11 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\x19TRANSFER_STEP_KIND_ABSENT\x10\b\x12\x1f\n" +
 	"\x1bTRANSFER_STEP_KIND_REPLACED\x10\t\x12\x1f\n" +
 	"\x1bTRANSFER_STEP_KIND_RESERVED\x10\n" +
-	"B1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"*b\n" +
+	"\fLineageCheck\x12\x1d\n" +
+	"\x19LINEAGE_CHECK_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15LINEAGE_CHECK_LENIENT\x10\x01\x12\x18\n" +
+	"\x14LINEAGE_CHECK_STRICT\x10\x02B1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_transfer_proto_rawDescOnce sync.Once
@@ -2617,72 +2767,76 @@ func file_ovgate_v1_transfer_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_transfer_proto_rawDescData
 }
 
-var file_ovgate_v1_transfer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ovgate_v1_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_ovgate_v1_transfer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_ovgate_v1_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_ovgate_v1_transfer_proto_goTypes = []any{
 	(TransferStepKind)(0),         // 0: ovgate.v1.TransferStepKind
-	(*TransferHello)(nil),         // 1: ovgate.v1.TransferHello
-	(*TransferMessage)(nil),       // 2: ovgate.v1.TransferMessage
-	(*TransferKey)(nil),           // 3: ovgate.v1.TransferKey
-	(*TransferStore)(nil),         // 4: ovgate.v1.TransferStore
-	(*TransferStep)(nil),          // 5: ovgate.v1.TransferStep
-	(*TransferClientLoss)(nil),    // 6: ovgate.v1.TransferClientLoss
-	(*TransferCapacityQuery)(nil), // 7: ovgate.v1.TransferCapacityQuery
-	(*TransferCapacity)(nil),      // 8: ovgate.v1.TransferCapacity
-	(*SessionSnapshot)(nil),       // 9: ovgate.v1.SessionSnapshot
-	(*PlainClientSnapshot)(nil),   // 10: ovgate.v1.PlainClientSnapshot
-	(*HiddenSilenceSnapshot)(nil), // 11: ovgate.v1.HiddenSilenceSnapshot
-	(*FailoverTicket)(nil),        // 12: ovgate.v1.FailoverTicket
-	(*StreamsSnapshot)(nil),       // 13: ovgate.v1.StreamsSnapshot
-	(*PublishedSnapshot)(nil),     // 14: ovgate.v1.PublishedSnapshot
-	(*AttachmentSnapshot)(nil),    // 15: ovgate.v1.AttachmentSnapshot
-	(*DirectionSnapshot)(nil),     // 16: ovgate.v1.DirectionSnapshot
-	(*ReceiverSnapshot)(nil),      // 17: ovgate.v1.ReceiverSnapshot
-	(*SenderSnapshot)(nil),        // 18: ovgate.v1.SenderSnapshot
-	(*ConnectionSnapshot)(nil),    // 19: ovgate.v1.ConnectionSnapshot
-	(*SendSnapshot)(nil),          // 20: ovgate.v1.SendSnapshot
-	(*ReceiveSnapshot)(nil),       // 21: ovgate.v1.ReceiveSnapshot
-	(*FragmentSnapshot)(nil),      // 22: ovgate.v1.FragmentSnapshot
-	(*GuestWriteSnapshot)(nil),    // 23: ovgate.v1.GuestWriteSnapshot
-	(*Principal)(nil),             // 24: ovgate.v1.Principal
-	(*Target)(nil),                // 25: ovgate.v1.Target
-	(*Failure)(nil),               // 26: ovgate.v1.Failure
+	(LineageCheck)(0),             // 1: ovgate.v1.LineageCheck
+	(*TransferHello)(nil),         // 2: ovgate.v1.TransferHello
+	(*TransferMessage)(nil),       // 3: ovgate.v1.TransferMessage
+	(*TransferKey)(nil),           // 4: ovgate.v1.TransferKey
+	(*TransferStore)(nil),         // 5: ovgate.v1.TransferStore
+	(*TransferStep)(nil),          // 6: ovgate.v1.TransferStep
+	(*TransferClientLoss)(nil),    // 7: ovgate.v1.TransferClientLoss
+	(*TransferCapacityQuery)(nil), // 8: ovgate.v1.TransferCapacityQuery
+	(*TransferCapacity)(nil),      // 9: ovgate.v1.TransferCapacity
+	(*SessionSnapshot)(nil),       // 10: ovgate.v1.SessionSnapshot
+	(*PlainClientSnapshot)(nil),   // 11: ovgate.v1.PlainClientSnapshot
+	(*HiddenSilenceSnapshot)(nil), // 12: ovgate.v1.HiddenSilenceSnapshot
+	(*FailoverTicket)(nil),        // 13: ovgate.v1.FailoverTicket
+	(*StreamsSnapshot)(nil),       // 14: ovgate.v1.StreamsSnapshot
+	(*PublishedSnapshot)(nil),     // 15: ovgate.v1.PublishedSnapshot
+	(*AttachmentSnapshot)(nil),    // 16: ovgate.v1.AttachmentSnapshot
+	(*DirectionSnapshot)(nil),     // 17: ovgate.v1.DirectionSnapshot
+	(*ReceiverSnapshot)(nil),      // 18: ovgate.v1.ReceiverSnapshot
+	(*SenderSnapshot)(nil),        // 19: ovgate.v1.SenderSnapshot
+	(*ConnectionSnapshot)(nil),    // 20: ovgate.v1.ConnectionSnapshot
+	(*LineageSnapshot)(nil),       // 21: ovgate.v1.LineageSnapshot
+	(*SendSnapshot)(nil),          // 22: ovgate.v1.SendSnapshot
+	(*ReceiveSnapshot)(nil),       // 23: ovgate.v1.ReceiveSnapshot
+	(*FragmentSnapshot)(nil),      // 24: ovgate.v1.FragmentSnapshot
+	(*GuestWriteSnapshot)(nil),    // 25: ovgate.v1.GuestWriteSnapshot
+	(*Principal)(nil),             // 26: ovgate.v1.Principal
+	(*Target)(nil),                // 27: ovgate.v1.Target
+	(*Failure)(nil),               // 28: ovgate.v1.Failure
 }
 var file_ovgate_v1_transfer_proto_depIdxs = []int32{
-	3,  // 0: ovgate.v1.TransferMessage.key:type_name -> ovgate.v1.TransferKey
-	4,  // 1: ovgate.v1.TransferMessage.store:type_name -> ovgate.v1.TransferStore
-	5,  // 2: ovgate.v1.TransferMessage.step:type_name -> ovgate.v1.TransferStep
-	6,  // 3: ovgate.v1.TransferMessage.client_loss:type_name -> ovgate.v1.TransferClientLoss
-	7,  // 4: ovgate.v1.TransferMessage.capacity_query:type_name -> ovgate.v1.TransferCapacityQuery
-	8,  // 5: ovgate.v1.TransferMessage.capacity:type_name -> ovgate.v1.TransferCapacity
-	9,  // 6: ovgate.v1.TransferStore.session:type_name -> ovgate.v1.SessionSnapshot
+	4,  // 0: ovgate.v1.TransferMessage.key:type_name -> ovgate.v1.TransferKey
+	5,  // 1: ovgate.v1.TransferMessage.store:type_name -> ovgate.v1.TransferStore
+	6,  // 2: ovgate.v1.TransferMessage.step:type_name -> ovgate.v1.TransferStep
+	7,  // 3: ovgate.v1.TransferMessage.client_loss:type_name -> ovgate.v1.TransferClientLoss
+	8,  // 4: ovgate.v1.TransferMessage.capacity_query:type_name -> ovgate.v1.TransferCapacityQuery
+	9,  // 5: ovgate.v1.TransferMessage.capacity:type_name -> ovgate.v1.TransferCapacity
+	10, // 6: ovgate.v1.TransferStore.session:type_name -> ovgate.v1.SessionSnapshot
 	0,  // 7: ovgate.v1.TransferStep.kind:type_name -> ovgate.v1.TransferStepKind
-	24, // 8: ovgate.v1.SessionSnapshot.principal:type_name -> ovgate.v1.Principal
-	25, // 9: ovgate.v1.SessionSnapshot.target:type_name -> ovgate.v1.Target
-	13, // 10: ovgate.v1.SessionSnapshot.streams:type_name -> ovgate.v1.StreamsSnapshot
-	19, // 11: ovgate.v1.SessionSnapshot.guest:type_name -> ovgate.v1.ConnectionSnapshot
-	10, // 12: ovgate.v1.SessionSnapshot.plain_client:type_name -> ovgate.v1.PlainClientSnapshot
-	11, // 13: ovgate.v1.PlainClientSnapshot.hidden_silence:type_name -> ovgate.v1.HiddenSilenceSnapshot
-	3,  // 14: ovgate.v1.FailoverTicket.key:type_name -> ovgate.v1.TransferKey
-	9,  // 15: ovgate.v1.FailoverTicket.session:type_name -> ovgate.v1.SessionSnapshot
-	26, // 16: ovgate.v1.StreamsSnapshot.guest_failure:type_name -> ovgate.v1.Failure
-	16, // 17: ovgate.v1.StreamsSnapshot.to_guest:type_name -> ovgate.v1.DirectionSnapshot
-	16, // 18: ovgate.v1.StreamsSnapshot.to_client:type_name -> ovgate.v1.DirectionSnapshot
-	18, // 19: ovgate.v1.StreamsSnapshot.output:type_name -> ovgate.v1.SenderSnapshot
-	15, // 20: ovgate.v1.StreamsSnapshot.attachment:type_name -> ovgate.v1.AttachmentSnapshot
-	14, // 21: ovgate.v1.StreamsSnapshot.published:type_name -> ovgate.v1.PublishedSnapshot
-	26, // 22: ovgate.v1.AttachmentSnapshot.result:type_name -> ovgate.v1.Failure
-	26, // 23: ovgate.v1.AttachmentSnapshot.cause:type_name -> ovgate.v1.Failure
-	17, // 24: ovgate.v1.DirectionSnapshot.receiver:type_name -> ovgate.v1.ReceiverSnapshot
-	20, // 25: ovgate.v1.ConnectionSnapshot.send:type_name -> ovgate.v1.SendSnapshot
-	21, // 26: ovgate.v1.ConnectionSnapshot.receive:type_name -> ovgate.v1.ReceiveSnapshot
-	23, // 27: ovgate.v1.ConnectionSnapshot.write:type_name -> ovgate.v1.GuestWriteSnapshot
-	22, // 28: ovgate.v1.ReceiveSnapshot.fragments:type_name -> ovgate.v1.FragmentSnapshot
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	26, // 8: ovgate.v1.SessionSnapshot.principal:type_name -> ovgate.v1.Principal
+	27, // 9: ovgate.v1.SessionSnapshot.target:type_name -> ovgate.v1.Target
+	14, // 10: ovgate.v1.SessionSnapshot.streams:type_name -> ovgate.v1.StreamsSnapshot
+	20, // 11: ovgate.v1.SessionSnapshot.guest:type_name -> ovgate.v1.ConnectionSnapshot
+	11, // 12: ovgate.v1.SessionSnapshot.plain_client:type_name -> ovgate.v1.PlainClientSnapshot
+	12, // 13: ovgate.v1.PlainClientSnapshot.hidden_silence:type_name -> ovgate.v1.HiddenSilenceSnapshot
+	4,  // 14: ovgate.v1.FailoverTicket.key:type_name -> ovgate.v1.TransferKey
+	10, // 15: ovgate.v1.FailoverTicket.session:type_name -> ovgate.v1.SessionSnapshot
+	28, // 16: ovgate.v1.StreamsSnapshot.guest_failure:type_name -> ovgate.v1.Failure
+	17, // 17: ovgate.v1.StreamsSnapshot.to_guest:type_name -> ovgate.v1.DirectionSnapshot
+	17, // 18: ovgate.v1.StreamsSnapshot.to_client:type_name -> ovgate.v1.DirectionSnapshot
+	19, // 19: ovgate.v1.StreamsSnapshot.output:type_name -> ovgate.v1.SenderSnapshot
+	16, // 20: ovgate.v1.StreamsSnapshot.attachment:type_name -> ovgate.v1.AttachmentSnapshot
+	15, // 21: ovgate.v1.StreamsSnapshot.published:type_name -> ovgate.v1.PublishedSnapshot
+	28, // 22: ovgate.v1.AttachmentSnapshot.result:type_name -> ovgate.v1.Failure
+	28, // 23: ovgate.v1.AttachmentSnapshot.cause:type_name -> ovgate.v1.Failure
+	18, // 24: ovgate.v1.DirectionSnapshot.receiver:type_name -> ovgate.v1.ReceiverSnapshot
+	22, // 25: ovgate.v1.ConnectionSnapshot.send:type_name -> ovgate.v1.SendSnapshot
+	23, // 26: ovgate.v1.ConnectionSnapshot.receive:type_name -> ovgate.v1.ReceiveSnapshot
+	25, // 27: ovgate.v1.ConnectionSnapshot.write:type_name -> ovgate.v1.GuestWriteSnapshot
+	21, // 28: ovgate.v1.ConnectionSnapshot.lineage:type_name -> ovgate.v1.LineageSnapshot
+	1,  // 29: ovgate.v1.LineageSnapshot.check:type_name -> ovgate.v1.LineageCheck
+	24, // 30: ovgate.v1.ReceiveSnapshot.fragments:type_name -> ovgate.v1.FragmentSnapshot
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_transfer_proto_init() }
@@ -2701,14 +2855,14 @@ func file_ovgate_v1_transfer_proto_init() {
 		(*TransferMessage_CapacityQuery)(nil),
 		(*TransferMessage_Capacity)(nil),
 	}
-	file_ovgate_v1_transfer_proto_msgTypes[20].OneofWrappers = []any{}
+	file_ovgate_v1_transfer_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_transfer_proto_rawDesc), len(file_ovgate_v1_transfer_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   23,
+			NumEnums:      2,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

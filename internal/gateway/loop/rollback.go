@@ -9,11 +9,13 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
 
 // A QEMU migration leaves a stopped copy of the guest on its source. If that continues after the destination's has run, the
 // guest's TCP state has gone back, and it sends other bytes under sequence numbers that the gateway has used. So a connection
 // that has advanced on the destination takes no segment of the source until the VM is there again, and ends if that is a rollback.
+// The source states a rollback that it knows of. After any move that no pause has announced, the guest's own TCP state decides.
 
 // guestRun is a guest as it runs on one host at one epoch.
 type guestRun struct {
@@ -31,20 +33,36 @@ func (run guestRun) isForkOf(earlier guestRun) bool {
 	return run.host != earlier.host && run.epoch > earlier.epoch+1
 }
 
+// checkLineages precedes recordDeparture. It makes the guest show that it continues each connection, unless the locations do.
+func (r *route) checkLineages(next model.Location) {
+	isPlacement, owner := next.Generation != r.location.Generation, next.GetOwner()
+	isAnnounced := owner == "" || owner == r.location.GetOwner() || owner == r.location.Host.Name
+	if next.State == model.StateDeleted || isAnnounced && !isPlacement {
+		return
+	}
+	for _, leg := range slices.Clone(r.legs) {
+		host, progress := next.Host.Endpoint, leg.lastProgress
+		switch {
+		case !leg.isRelaying():
+		case isPlacement && !leg.conn.HasTimestamps() && leg.isAheadOf(host):
+			leg.failRolledBackSession()
+		case isPlacement:
+			leg.conn.CheckLineage(ovgatev1.LineageCheck_LINEAGE_CHECK_STRICT)
+		case !progress.host.IsValid() || progress.host == host || leg.admittedEpoch >= next.Epoch:
+		case next.Epoch > r.location.Epoch+1 || leg.isAheadOf(host):
+			// Usually the gateway has only missed a pause, perhaps with the last ACKs and during a repair.
+			leg.conn.CheckLineage(ovgatev1.LineageCheck_LINEAGE_CHECK_LENIENT)
+		}
+	}
+}
+
 // recordDeparture precedes the change of r.location to next.
 func (r *route) recordDeparture(next model.Location) {
 	if next.Generation != r.location.Generation {
-		// A placement does not tell a rollback from a migration back that this gateway has missed, unless the stopped copy has exited.
-		mayBeRollback := next.State != model.StateDeleted && r.exitedEpochs[next.Host.Endpoint] < r.getLastEpoch(next.Host.Endpoint)
-		for _, leg := range slices.Clone(r.legs) {
-			if mayBeRollback && leg.isRelaying() && leg.isAheadOf(next.Host.Endpoint) {
-				leg.failRolledBackSession()
-			}
-		}
 		// The epochs of two generations have no order.
-		r.formerRun, r.forkedEpochs, r.exitedEpochs = guestRun{}, nil, nil
+		r.formerRun, r.forkedEpochs = guestRun{}, nil
 		for _, leg := range r.legs {
-			leg.lastProgress = guestRun{}
+			leg.lastProgress, leg.admittedEpoch = guestRun{}, 0
 		}
 	} else if next.Host != r.location.Host && r.location.GetOwner() == r.location.Host.Name {
 		run := newGuestRun(r.location)
@@ -57,25 +75,6 @@ func (r *route) recordDeparture(next model.Location) {
 		delete(r.forkedEpochs, run.host)
 		r.formerRun = run
 	}
-}
-
-// NotifyExit records that the process has exited which ran vm on host up to epoch.
-func (loop *Loop) NotifyExit(vm model.VMID, host netip.AddrPort, generation model.Generation, epoch model.Epoch) {
-	loop.postTask(func() {
-		if r := loop.routes[vm]; r != nil {
-			r.recordExit(host, generation, epoch)
-		}
-	})
-}
-
-func (r *route) recordExit(host netip.AddrPort, generation model.Generation, epoch model.Epoch) {
-	if generation != r.location.Generation || epoch <= r.exitedEpochs[host] {
-		return
-	}
-	if r.exitedEpochs == nil {
-		r.exitedEpochs = map[netip.AddrPort]model.Epoch{}
-	}
-	r.exitedEpochs[host] = epoch
 }
 
 // getLastEpoch returns the epoch of the guest's last known run on host, or 0.
@@ -95,14 +94,27 @@ func (leg *guestLeg) isAheadOf(host netip.AddrPort) bool {
 	return epoch != 0 && leg.lastProgress.isForkOf(guestRun{host, epoch})
 }
 
-// admitSegment reports whether the connection may take a segment of run, which differs from lastProgress, and updates that.
-func (leg *guestLeg) admitSegment(run guestRun, segment header.TCP) bool {
-	// The packet's own epoch does not tell a rollback from a later migration.
-	if leg.isAheadOf(run.host) {
+// admitSegment reports whether the connection may take inner, a segment of run, and updates lastProgress.
+// It is needed only if run differs from that, or during a check of the lineage.
+func (leg *guestLeg) admitSegment(run guestRun, inner *packet.Packet) bool {
+	progress, segment := leg.lastProgress, inner.TCP
+	isAtLocation := run.host == leg.route.location.Host.Endpoint
+	// A host's own segments may be reordered, and so may those of a handoff's source.
+	mayBeReordered := run.host == progress.host || run.epoch <= progress.epoch && run.epoch+1 >= progress.epoch
+	switch {
+	case leg.isAheadOf(run.host): // The packet's own epoch does not tell a rollback from a later migration.
+		return false
+	case leg.conn.IsCheckingLineage() && (!isAtLocation || run.epoch < progress.epoch):
+		return false
+	case !isAtLocation && !mayBeReordered && leg.conn.IsSegmentOutdated(inner.Data, leg.loop.now):
 		return false
 	}
+	leg.admittedEpoch = max(leg.admittedEpoch, run.epoch)
 	isNewAck := segment.Flags().Contains(header.TCPFlagAck) && int32(segment.AckNumber()-leg.conn.GetProgress(leg.loop.now).Unacknowledged) > 0
-	if isProgress := isNewAck || len(segment.Payload()) > 0 || segment.Flags().Contains(header.TCPFlagFin); isProgress && run.epoch >= leg.lastProgress.epoch {
+	if isProgress := isNewAck || len(segment.Payload()) > 0 || segment.Flags().Contains(header.TCPFlagFin); isProgress && run.epoch >= progress.epoch {
+		if progress.host.IsValid() && progress.host != run.host {
+			leg.conn.BeginCopy()
+		}
 		leg.lastProgress = run
 	}
 	return true
@@ -123,7 +135,7 @@ func (r *route) failRolledBackSessions() {
 
 func (leg *guestLeg) failRolledBackSession() {
 	leg.session.resetLegs(ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET,
-		fmt.Sprintf("VM %s was rolled back to its state before a migration, and has lost data of this session", leg.session.getTarget().Name))
+		fmt.Sprintf("VM %s was rolled back to an earlier state, and has lost data of this session", leg.session.getTarget().Name))
 	// The guest would ignore a tickle that acknowledges the discarded copy's data.
 	leg.hasTickleNumbers = false
 }

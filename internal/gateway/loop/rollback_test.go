@@ -1,12 +1,15 @@
 package loop
 
 import (
+	"cmp"
+	"fmt"
 	"net/netip"
 	"testing"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/ovgate/ovgate/internal/gateway/session"
+	"github.com/ovgate/ovgate/internal/gateway/tcp"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
@@ -30,6 +33,7 @@ func startMigratingGuest(t *testing.T) migratingGuest {
 	guest.relay, _ = guest.startSession(t)
 	guest.answerPackets()
 	guest.leg = guest.relay.guest
+	guest.leg.route.location.Host.Name = "source"
 	guest.source = guest.leg.route.location.Host
 	return guest
 }
@@ -40,7 +44,10 @@ func (guest migratingGuest) announceRun(host model.Host, epoch, withdrawnEpoch m
 
 // sendSegment sends the guest's next sequence number, and reports whether TCP has got the segment.
 func (guest migratingGuest) sendSegment(host model.Host, epoch model.Epoch, flags header.TCPFlags) (isAccepted bool) {
-	datagram := encodeGuestDatagram(guest.leg.connection.GatewayPort, flags, 1, guest.peer.firstSequence)
+	return guest.sendDatagram(host, epoch, encodeGuestDatagram(guest.leg.connection.GatewayPort, flags, 1, guest.peer.firstSequence))
+}
+
+func (guest migratingGuest) sendDatagram(host model.Host, epoch model.Epoch, datagram []byte) (isAccepted bool) {
 	outer := fuzzHeader
 	outer.Epoch = epoch
 	outer.Encode(datagram[:tunnel.HeaderSize])
@@ -97,12 +104,11 @@ func TestLateSegmentOfAHandoffIsAccepted(t *testing.T) {
 	}
 }
 
+// The guest has no timestamps.
 func TestPlacementEndsOnlyASessionThatIsAheadOfItsHost(t *testing.T) {
 	const progress = header.TCPFlagAck | header.TCPFlagFin
 	for name, test := range map[string]struct {
-		destinationEpoch, exitedEpoch                                          model.Epoch
-		exitedGeneration                                                       model.Generation
-		hasRunTwice                                                            bool
+		destinationEpoch                                                       model.Epoch
 		destinationFlags                                                       header.TCPFlags
 		missesDestination, hasLeft, hasReturned, isOnThirdHost, isExpectedOpen bool
 	}{
@@ -114,19 +120,10 @@ func TestPlacementEndsOnlyASessionThatIsAheadOfItsHost(t *testing.T) {
 		"rollback of an idle session":       {destinationEpoch: 1001, destinationFlags: header.TCPFlagAck, isExpectedOpen: true},
 		"after a migration back":            {destinationEpoch: 1001, destinationFlags: progress, hasReturned: true, isExpectedOpen: true},
 		"on a third host":                   {destinationEpoch: 1001, destinationFlags: progress, isOnThirdHost: true, isExpectedOpen: true},
-		"after the source's exit":           {destinationEpoch: 1001, destinationFlags: progress, exitedEpoch: 2, isExpectedOpen: true},
-		"after an exit and two migrations":  {destinationEpoch: 1001, destinationFlags: progress, exitedEpoch: 2, hasLeft: true, isExpectedOpen: true},
-		"exit of an earlier process":        {destinationEpoch: 3001, destinationFlags: progress, exitedEpoch: 2, hasRunTwice: true},
-		"exit in another generation":        {destinationEpoch: 1001, destinationFlags: progress, exitedEpoch: 2, exitedGeneration: 5},
 		"after a handoff":                   {destinationEpoch: 2, destinationFlags: progress, isExpectedOpen: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			guest := startMigratingGuest(t)
-			guest.leg.route.recordExit(guest.source.Endpoint, test.exitedGeneration, test.exitedEpoch)
-			if test.hasRunTwice {
-				guest.announceRun(guest.destination, 1001, 0)
-				guest.announceRun(guest.source, 2001, 0)
-			}
 			if !test.missesDestination {
 				guest.announceRun(guest.destination, test.destinationEpoch, 0)
 			}
@@ -172,5 +169,70 @@ func TestRollbackKeepsAnUnansweredDial(t *testing.T) {
 	guest.announceRun(model.Host{Name: "source", Endpoint: netip.MustParseAddrPort("127.0.0.1:9")}, 2, 1)
 	if !guest.leg.isRelaying() {
 		t.Error("the dial has failed, expected it to continue on the source")
+	}
+}
+
+// startAdvancedGuest returns a session whose upload only the destination's copy has acknowledged.
+func startAdvancedGuest(t *testing.T) migratingGuest {
+	guest := startMigratingGuest(t)
+	guest.sendSegment(guest.source, 1, header.TCPFlagAck|header.TCPFlagFin)
+	guest.leg.Write([]byte("upload"))
+	guest.flushTunnel()
+	guest.leg.conn.Transmit(tcp.Allowance{DataSize: 100})
+	guest.announceRun(guest.destination, 1001, 0)
+	guest.sendAck(guest.destination, 1001, len("upload"))
+	return guest
+}
+
+// sendAck follows the guest's FIN, and reports whether TCP has got the segment.
+func (guest migratingGuest) sendAck(host model.Host, epoch model.Epoch, receivedSize int) (isAccepted bool) {
+	return guest.sendDatagram(host, epoch, encodeGuestDatagram(guest.leg.connection.GatewayPort, header.TCPFlagAck, 2, guest.peer.firstSequence+uint32(receivedSize)))
+}
+
+func TestUnannouncedMoveEndsOnlyASessionWhoseGuestIsBehind(t *testing.T) {
+	third := model.Host{Name: "third", Endpoint: netip.MustParseAddrPort("127.0.0.1:13")}
+	for name, test := range map[string]struct {
+		location   model.Location
+		isOnSource bool
+	}{
+		"placement on a third host":           {location: model.Location{Generation: 1, Epoch: 1, Host: third}},
+		"placement on the destination":        {location: model.Location{Generation: 1, Epoch: 1}},
+		"return without a withdrawn epoch":    {location: model.Location{Epoch: 1002}, isOnSource: true},
+		"migration after an unknown rollback": {location: model.Location{Epoch: 2002, Host: third}},
+	} {
+		for _, receivedSize := range []int{0, len("upload")} {
+			t.Run(fmt.Sprint(name, " after ", receivedSize, " bytes"), func(t *testing.T) {
+				guest, location := startAdvancedGuest(t), test.location
+				location.VM, location.State, location.Host = fuzzHeader.VM, model.StateRunning, cmp.Or(location.Host, guest.destination)
+				if test.isOnSource {
+					location.Host = guest.source
+				}
+				guest.moveRoute(guest.leg.route, location)
+				if location.Host != guest.destination && guest.sendAck(guest.destination, 1001, len("upload")) {
+					t.Error("the previous copy has answered the check")
+				}
+				guest.sendAck(location.Host, location.Epoch, receivedSize)
+				if isExpected := receivedSize != 0; guest.leg.isRelaying() != isExpected || isExpected && guest.leg.conn.IsCheckingLineage() {
+					t.Errorf("isRelaying is %t, expected %t and the end of the check", guest.leg.isRelaying(), isExpected)
+				}
+			})
+		}
+	}
+}
+
+func TestAnnouncedMoveNeedsNoCheck(t *testing.T) {
+	guest := startAdvancedGuest(t)
+	guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Epoch: 1002, State: model.StatePaused, Host: guest.source, Source: guest.destination.Name})
+	if guest.announceRun(guest.source, 2001, 0); guest.leg.conn.IsCheckingLineage() {
+		t.Error("the connection waits for a check")
+	}
+}
+
+// A gateway that has got the session by a transfer knows no former host.
+func TestOutdatedSegmentOfAnotherHostIsDropped(t *testing.T) {
+	guest := startAdvancedGuest(t)
+	guest.leg.route.formerRun = guestRun{}
+	if guest.sendAck(guest.source, 3, 0) {
+		t.Error("the segment of the earlier copy was accepted")
 	}
 }

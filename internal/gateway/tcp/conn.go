@@ -13,6 +13,7 @@
 //   - After an outage, the acknowledgment number can be old, and the window can shrink (repair.go).
 //   - The stream begins after a probe, and a segment can repeat acknowledged bytes (confirmation.go, cookie_match.go).
 //   - A gVisor guest gets an older timestamp echo, and later SACKs (gvisor_sender.go).
+//   - After an unannounced move, the guest must show that it is no earlier copy (lineage.go).
 //   - A segment without a timestamp is accepted, as in Linux.
 //
 // Input and RunTimers change the state and call the Owner. Flush then emits the packets.
@@ -89,6 +90,7 @@ type Conn struct {
 	guestPackets  guestPackets
 	lastDuplicate guestDuplicate
 	gvisor        gvisorSender
+	lineage       lineage
 	// repair is not nil from a sign of an outage until the guest has recovered from it.
 	repair *guestTimerRepair
 	// otherSynAcks is nil unless the connection is unconfirmed, and the guest has stated several initial sequence numbers.
@@ -118,6 +120,7 @@ func (c *Conn) CloseWrite() {
 
 // Pause stops output and timers.
 func (c *Conn) Pause(now time.Duration) {
+	c.lineage.probeAt, c.lineage.isProbeDue = 0, false
 	if !c.isPaused {
 		c.isPaused, c.pausedAt = true, now
 		c.pauseRepair()
@@ -127,6 +130,10 @@ func (c *Conn) Pause(now time.Duration) {
 // Resume makes the next Flush retransmit everything that is outstanding and not preloaded, and repeat the ACK.
 func (c *Conn) Resume(now time.Duration) {
 	c.Pause(now)
+	if c.IsCheckingLineage() {
+		c.startLineageProbes(now)
+		return
+	}
 	c.isPaused = false
 	c.write.baseDelay += now - c.pausedAt
 	isPreloaded := now < c.preloadEnd && len(c.send.flights) > 0
@@ -175,7 +182,7 @@ func (c *Conn) enterFinalState(final state) {
 	c.state = final
 	c.send.queue.Clear()
 	c.send.flights, c.send.timerAt, c.receive.reassembly = nil, 0, nil
-	c.repair, c.otherSynAcks = nil, nil
+	c.repair, c.otherSynAcks, c.lineage = nil, nil, lineage{}
 }
 
 // finishConnection reports the end of the connection.
@@ -192,7 +199,7 @@ func (c *Conn) GetStatistics() Statistics {
 // GetDeadline returns the time at which RunTimers and Flush are due, or zero.
 func (c *Conn) GetDeadline() time.Duration {
 	if c.isPaused || c.state == stateClosed {
-		return 0
+		return c.getLineageDeadline()
 	}
 	return timerwheel.GetEarlier(timerwheel.GetEarlier(c.send.timerAt, c.receive.timerAt), timerwheel.GetEarlier(c.getRepairDeadline(), c.gvisor.reportAt))
 }
@@ -200,6 +207,7 @@ func (c *Conn) GetDeadline() time.Duration {
 // RunTimers handles the timers that have expired.
 func (c *Conn) RunTimers(now time.Duration) {
 	if c.isPaused || c.state == stateClosed {
+		c.runLineageTimer(now)
 		return
 	}
 	if c.isHandshakeIgnored(now) {

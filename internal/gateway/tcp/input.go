@@ -20,35 +20,43 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 	if c.state == stateClosed || !c.parseSegment(packet, &in) {
 		return
 	}
+	if c.IsCheckingLineage() {
+		c.inputCheckedSegment(&in, now)
+	} else {
+		c.inputSegment(&in, now)
+	}
+}
+
+func (c *Conn) inputSegment(in *incoming, now time.Duration) {
 	c.isLastSegmentCurrent = c.state == stateSynSent || c.send.isUnconfirmed
 	if c.preloadEnd != 0 {
 		c.send.handlePreloadDelivery(now) // The guest's ACK can overtake the announcement of the resume.
 	}
 	if c.otherSynAcks != nil {
-		c.selectOtherSynAck(&in, now)
+		c.selectOtherSynAck(in, now)
 	}
-	if c.send.isUnconfirmed && !c.isGuestEstablished && c.mayBeFromRequestSocket(&in) {
+	if c.send.isUnconfirmed && !c.isGuestEstablished && c.mayBeFromRequestSocket(in) {
 		c.handleProbeAnswer()
 		c.observeEmptyAnswer()
-		c.send.handleAck(&in, c.hasSACK, now) // It may open the window.
+		c.send.handleAck(in, c.hasSACK, now) // It may open the window.
 		return
 	}
-	c.observeSegment(&in, now)
+	c.observeSegment(in, now)
 	switch {
 	case c.state == stateSynSent:
-		c.handleSynSent(&in, now)
+		c.handleSynSent(in, now)
 	case in.flags.Contains(header.TCPFlagRst):
-		c.handleReset(&in, now)
+		c.handleReset(in, now)
 	case c.state == stateTimeWait && in.flags.Contains(header.TCPFlagSyn|header.TCPFlagAck) && !c.isPaused:
 		// A late duplicate of the SYN has reached the guest's listener. An ACK would not end that handshake.
 		c.emitSegment(segment{sequence: in.acknowledgment, flags: header.TCPFlagRst}, now)
 	case in.flags.Contains(header.TCPFlagSyn):
 		c.receive.isAckDue = true // RFC 5961, section 4.2. It also repeats a lost handshake ACK.
-		c.recordOtherSynAck(&in)
+		c.recordOtherSynAck(in)
 	case !in.flags.Contains(header.TCPFlagAck):
-	case c.isFromEarlierHandshake(&in):
+	case c.isFromEarlierHandshake(in):
 		c.repeatHandshake(now) // The socket answers the SYN too, and then gets a RST.
-	case !c.isAcceptable(&in, now):
+	case !c.isAcceptable(in, now):
 		if len(in.payload) > 0 || in.flags.Contains(header.TCPFlagFin) || now >= c.receive.nextChallenge {
 			c.receive.isAckDue, c.receive.nextChallenge = true, now+challengeInterval
 		}
@@ -59,9 +67,9 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 		c.isLastSegmentCurrent = c.send.unacknowledged.LessThanEq(in.acknowledgment)
 		if c.isLastSegmentCurrent {
 			c.confirmConnection(now)
-			c.recordSocketState(&in)
+			c.recordSocketState(in)
 		}
-		c.handleSegment(&in, now)
+		c.handleSegment(in, now)
 	}
 }
 
@@ -123,6 +131,7 @@ func (c *Conn) handleSegment(in *incoming, now time.Duration) {
 		}
 		c.timestamps.recent, c.timestamps.validUntil = in.timestamp, now+timestampLifetime
 	}
+	c.recordLineage(in, now)
 	previous := c.send.unacknowledged
 	if count := c.send.handleAck(in, c.hasSACK, now); c.send.unacknowledged != previous {
 		c.owner.OnAcknowledged(count)

@@ -46,6 +46,8 @@ func (c *Conn) FlushWithin(allowance Allowance, now time.Duration) (status Statu
 	status.SendSegmentSize, status.ReceiveSegmentSize = int(c.send.mss), int(c.receive.meanSegmentSize)
 	switch {
 	case c.state == stateClosed:
+	case c.IsCheckingLineage():
+		c.flushLineageProbe(allowance, now, &status)
 	case c.isPaused:
 		c.flushPreload(allowance, now, &status)
 	case c.state != stateSynSent:

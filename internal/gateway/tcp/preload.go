@@ -7,7 +7,7 @@ import "time"
 // which saves a round trip. An end of 0 means that the data is lost.
 func (c *Conn) Preload(end time.Duration) {
 	c.preloadEnd = 0
-	if end != 0 && c.isPaused && c.isHoldingAck() && !c.isHoldingData() {
+	if end != 0 && c.isPaused && c.isHoldingAck() && !c.isHoldingData() && !c.IsCheckingLineage() {
 		c.preloadEnd = end
 		c.send.handleResume()
 	}

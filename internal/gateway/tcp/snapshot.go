@@ -41,7 +41,7 @@ func (c *Conn) Export(now time.Duration) *ovgatev1.ConnectionSnapshot {
 		PausedAtNs: int64(pausedAt), KeepaliveAtNs: int64(c.keepaliveAt), HasEndedProbes: c.socketProbeAt == math.MaxInt64,
 		CookieDistance: uint32(c.cookieDistance), HandshakeCount: uint32(c.handshakeCount), LossAtNs: int64(c.guestPackets.lossAt),
 		HasTimestamps: c.timestamps.isEnabled, Timestamp: c.timestamps.read(now), RecentTimestamp: c.timestamps.recent,
-		Send: c.send.export(), Receive: c.receive.export(),
+		Send: c.send.export(), Receive: c.receive.export(), Lineage: c.lineage.export(),
 		Write: &ovgatev1.GuestWriteSnapshot{
 			Start: uint32(w.start), RunStart: uint32(w.runStart), Mss: uint32(w.mss), Acknowledgment: uint32(w.acknowledgment), Timestamp: w.timestamp, BaseDelayNs: int64(w.baseDelay),
 			HasPartialAck: w.hasPartialAck, HasFilledWindow: w.hasFilledWindow, IsLastSegmentFull: w.isLastSegmentFull, IsLastRunLong: w.isLastRunLong, HasSentBulk: w.hasSentBulk,
@@ -106,6 +106,7 @@ func (c *Conn) importSnapshot(config Config, snapshot *ovgatev1.ConnectionSnapsh
 		// The guest rejects a timestamp below the previous holder's last one.
 		timestamps:   timestamps{isEnabled: snapshot.HasTimestamps, offset: snapshot.Timestamp - uint32(now/time.Millisecond), recent: snapshot.RecentTimestamp},
 		guestPackets: guestPackets{lossAt: shift.ConvertTime(snapshot.LossAtNs)},
+		lineage:      importLineage(snapshot),
 		write: guestWrite{
 			start: seqnum.Value(w.Start), runStart: seqnum.Value(w.RunStart), mss: seqnum.Size(w.Mss), acknowledgment: seqnum.Value(w.Acknowledgment),
 			timestamp: w.Timestamp, baseDelay: time.Duration(w.BaseDelayNs), hasPartialAck: w.HasPartialAck, hasFilledWindow: w.HasFilledWindow,

@@ -52,8 +52,6 @@ type Agent interface {
 	PauseVM(id model.VMID, destination model.Host) (conntrack.Table, error)
 	// KeepReplays precedes ReleaseVM. It disconnects the guest, and keeps its replay records for the host destination.
 	KeepReplays(id model.VMID, destination string)
-	// AnnounceExit precedes ReleaseVM. It tells the gateways that the guest cannot continue here, and does not block.
-	AnnounceExit(id model.VMID)
 	// ReleaseVM ends the VM's stay without an announcement.
 	ReleaseVM(id model.VMID) error
 	// FindLocation returns the newest location that the gateways and the directory have.

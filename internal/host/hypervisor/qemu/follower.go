@@ -77,8 +77,6 @@ type Follower struct {
 	mayHaveRun bool
 	// usedEpoch is the reserved epoch of the last offer under which the guest has stopped, or 0.
 	usedEpoch uint64
-	// continuedEpoch is the value of usedEpoch when the guest was last seen running.
-	continuedEpoch uint64
 }
 
 func (f *Follower) startGoroutinesLocked() {
@@ -240,7 +238,6 @@ func (f *Follower) describeGuestLocked() Guest {
 
 // resumeLocked announces that the guest runs here.
 func (f *Follower) resumeLocked(trigger string) error {
-	f.continuedEpoch = f.usedEpoch
 	if err := f.activateLocked(trigger); err != nil || !f.agent.GetEntry(f.ID).Suspended {
 		return err
 	}
@@ -349,7 +346,7 @@ func (f *Follower) resumeAtFrame(ctx context.Context, watcher *redirect.FrameWat
 
 // release ends the follower and the VM's stay on this host. It announces no location, because the exit of
 // a process does not tell a VM that was destroyed from one that runs elsewhere.
-func (f *Follower) release(hasExited bool) error {
+func (f *Follower) release() error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.stop()
@@ -358,10 +355,6 @@ func (f *Follower) release(hasExited bool) error {
 		f.agent.KeepReplays(f.ID, f.record.Destination.Name)
 		// There are connections only if the agent has missed the guest's stop.
 		f.agent.SendConnections(f.ID, wire.DecodeHost(f.record.Destination), f.agent.EncodeConnections(f.ID))
-	}
-	// A guest that has continued after its stop may have passed its state to another local process.
-	if f.usedEpoch == f.record.ReservedEpoch && f.continuedEpoch != f.usedEpoch && hasExited {
-		f.agent.AnnounceExit(f.ID)
 	}
 	return cmp.Or(f.agent.ReleaseVM(f.ID), f.link.RemoveFilters())
 }

@@ -226,7 +226,7 @@ func (set *Set) RemoveFollower(f *Follower) error {
 
 func (set *Set) removeFollower(f *Follower) error {
 	hasExited := f.process.HasExited()
-	err := f.release(hasExited)
+	err := f.release()
 	switch record := f.GetRecord(); {
 	case record.Domain != nil:
 	case hasExited:

@@ -1,0 +1,48 @@
+# Telling a guest from an earlier copy of it
+
+## The problem
+
+A guest that continues from an earlier state sends other bytes under sequence numbers that the gateway has delivered. Three fixes inferred that from locations: [a withdrawn epoch](bugs/rollback-splices-a-stream.md), [each host's last run](bugs/placement-splices-a-stream.md), and [a source's exit](bugs/placement-resets-a-returned-vm.md). Seven triggers remained, and the second fix reset sessions without a rollback. No history can be complete, because a state file can be restored anywhere.
+
+## The rule
+
+The guest carries the evidence. Three of its values never go back, and its answer to an unacceptable segment shows them without changing them:
+
+| Value | Shows | Erased by |
+| --- | --- | --- |
+| RCV.NXT | Lost input | Nothing: the gateway has discarded those bytes |
+| SND.NXT | Lost output | The earlier copy's own writes |
+| TS.Recent, as its echo | Lost output, whatever has been written since | The gateway's next acceptable segment |
+
+So after a move that no pause has announced, the connection stays paused, and sends only a byte that ends before SND.UNA. A segment that is not behind ends the check. A bare ACK that is behind resets the session. Data that is behind is only dropped, since it may be an agent's copy of an old segment.
+
+The echo that a guest must reach is the newest that it has sent, but no newer than the arrival of its last data. Without that bound, a keepalive answer of the discarded copy would cost an idle session.
+
+A copy's first data can precede any new echo. So the strict check also expects the ACK for that data, and compares SND.NXT. A true successor fails those only if it has left within a round trip of that data, or under a window that has shrunk. That is rare before an operator's placement, and plain use in quick migrations under loss. So a missed pause gets the lenient check, which has only the two proofs.
+
+Segments from a host other than the VM's get the lenient test at all times. That protects a gateway without a history, such as a transferred session's.
+
+## Options
+
+| Option | Judgment |
+| --- | --- |
+| Only sequence and acknowledgment numbers | In the tester's download, the restored guest has written its next line before the placement, so its numbers are right. |
+| The guest's own timestamps | An earlier copy's clock catches up, and then looks like a pause. |
+| Compare retransmitted bytes with a checksum of the stream | Needs no timestamps, but costs time for every byte, and the guest retransmits only when its backed-off timer expires. |
+| Require that the guest has every ACK | A migration without an offer loses the last ACKs of each busy download. |
+| Check after every migration | It would add a round trip to each stall, and the preloaded data would have erased the evidence. |
+| Delete the withdrawn epoch too | It needs no timestamps, and covers a destination that has sent one flight. It stays. |
+
+None of these was built.
+
+## Cost
+
+32 bytes for each connection, two comparisons for each segment, and one field in a transfer's snapshot, which 0.2.0 ignores. After a placement or a missed pause, a connection on which the guest is silent waits one round trip longer.
+
+## What cannot be decided
+
+Let the discarded copy send n bytes with the echo that the earlier copy has too, and then nothing. Let the earlier copy write n other bytes. Its packets then have the numbers and the echo of a true successor that has missed one ACK and retransmits. Only the payload differs. Without timestamps, the same holds for any amount of output, so the history's rule stays for those guests.
+
+## What remains
+
+A transfer's snapshot has no location, so a successor does not check a placement that falls between the freeze and the adoption. A restore within one process, such as `loadvm`, is no move. A stateful firewall in the earlier copy can drop every probe, and the session then ends at the host timeout.
