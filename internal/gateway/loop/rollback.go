@@ -74,6 +74,13 @@ func (r *route) recordDeparture(next model.Location) {
 		}
 		delete(r.forkedEpochs, run.host)
 		r.formerRun = run
+	} else if r.isPaused() && next.GetOwner() == r.location.Host.Name {
+		// The destination's queued packets have had the pause's epoch, which is below a reserved one.
+		for _, leg := range r.legs {
+			if leg.lastProgress == newGuestRun(r.location) {
+				leg.lastProgress.epoch = next.Epoch
+			}
+		}
 	}
 }
 
@@ -99,8 +106,11 @@ func (leg *guestLeg) isAheadOf(host netip.AddrPort) bool {
 func (leg *guestLeg) admitSegment(run guestRun, inner *packet.Packet) bool {
 	progress, segment := leg.lastProgress, inner.TCP
 	isAtLocation := run.host == leg.route.location.Host.Endpoint
+	if isAtLocation && run.epoch == 0 {
+		run.epoch = leg.route.location.Epoch // An agent sends a guest's queued packets before it has the epoch.
+	}
 	// A host's own segments may be reordered, and so may those of a handoff's source.
-	mayBeReordered := run.host == progress.host || run.epoch <= progress.epoch && run.epoch+1 >= progress.epoch
+	mayBeReordered := run.host == progress.host || run.epoch != 0 && run.epoch <= progress.epoch && run.epoch+1 >= progress.epoch
 	switch {
 	case leg.isAheadOf(run.host): // The packet's own epoch does not tell a rollback from a later migration.
 		return false

@@ -236,3 +236,22 @@ func TestOutdatedSegmentOfAnotherHostIsDropped(t *testing.T) {
 		t.Error("the segment of the earlier copy was accepted")
 	}
 }
+
+func TestRollbackEndsASessionThatHasAdvancedOnlyBeforeTheAnnouncement(t *testing.T) {
+	for _, isLocationFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("isLocationFirst=", isLocationFirst), func(t *testing.T) {
+			guest := startMigratingGuest(t)
+			guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Epoch: 2, State: model.StatePaused, Host: guest.destination, Source: guest.source.Name})
+			if isLocationFirst {
+				guest.announceRun(guest.destination, 1001, 0)
+			}
+			guest.sendSegment(guest.destination, 0, header.TCPFlagAck|header.TCPFlagFin)
+			if !isLocationFirst {
+				guest.announceRun(guest.destination, 1001, 0)
+			}
+			if guest.announceRun(guest.source, 1002, 1001); guest.leg.isRelaying() {
+				t.Error("the session continues, expected a reset")
+			}
+		})
+	}
+}
