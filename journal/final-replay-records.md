@@ -34,7 +34,7 @@ The guest must also be the same: the same QEMU process, or an attachment at no l
 
 A source that continues its guest cannot know whether a copy has run on the destination. Its record is right for its own copy, but the client may have bytes of the other. So a final record carries the end of the guest's bytes, and serves no client beyond that until a gateway's claim. A successor also refuses a client whose upload is acknowledged beyond the record.
 
-The same two checks meet a file system snapshot, which keeps inode and ctime. Only a session that has advanced by a multiple of 4 GiB since, to within the record's size, would pass them.
+The same two checks meet a file system snapshot, which keeps inode and ctime. Only a session that has advanced by a multiple of 4 GiB since, to within the record's size, would pass them, and [a note beside the socket](bugs/snapshot-returns-replay-records.md) now prevents that.
 
 ## What cannot be carried
 

@@ -176,7 +176,7 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 		IsDeadAddress: agent.isDeadAddress,
 		NewEvidence:   agent.newResetEvidence,
 	})
-	if err := agent.loadState(config.DataDirectory); err != nil {
+	if err := agent.loadState(config); err != nil {
 		return err
 	}
 	if err := agent.loadDeletions(config.DataDirectory); err != nil {

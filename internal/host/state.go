@@ -9,9 +9,12 @@ import (
 	"github.com/ovgate/ovgate/internal/util/atomicfile"
 )
 
-func (agent *Agent) loadState(directory string) error {
-	if err := atomicfile.CreateDirectory(directory); err != nil {
+func (agent *Agent) loadState(config Config) error {
+	if err := atomicfile.CreateDirectory(config.DataDirectory); err != nil {
 		return fmt.Errorf("data-dir: %w", err)
+	}
+	if config.APISocket != "" {
+		agent.state.UsedReplaysPath = config.APISocket + ".replays"
 	}
 	gateways, err := agent.state.Load()
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
@@ -16,6 +17,7 @@ import (
 
 // Replay records are valid only for the directly following agent. So their file names the state file's
 // inode and ctime, which an agent of any version replaces, and which no copy of the directory has.
+// A file system snapshot keeps both, so the agent that takes the records also notes their ctime outside the directory.
 
 const replaysFileName = "replays"
 
@@ -72,5 +74,24 @@ func (file *File) TakeReplays() ([]*ovgatev1.FinalReplays, error) {
 	if newFileVersion(&status) != (fileVersion{saved.StateInode, saved.StateChangeNs}) {
 		return nil, fmt.Errorf("%s may be outdated, because %s has been replaced or copied since", path, file.path)
 	}
+	if err := file.markReplaysUsed(saved.StateChangeNs); err != nil {
+		return nil, fmt.Errorf("take %s: %w", path, err)
+	}
 	return saved.Vms, nil
+}
+
+// markReplaysUsed fails if an agent has taken the records of a state file with the ctime changeNs, or later ones.
+func (file *File) markReplaysUsed(changeNs int64) error {
+	path := file.UsedReplaysPath
+	if path == "" {
+		return nil
+	}
+	content, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if usedNs, err := strconv.ParseInt(string(content), 10, 64); err == nil && changeNs <= usedNs {
+		return fmt.Errorf("data-dir has gone back to an earlier state, according to %s", path)
+	}
+	return atomicfile.WriteBytes(path, strconv.AppendInt(nil, changeNs, 10), 0o600)
 }

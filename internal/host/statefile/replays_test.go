@@ -53,3 +53,19 @@ func TestSavedReplaysAreOnlyForTheNextAgent(t *testing.T) {
 		}
 	}
 }
+
+// Writing the file again leaves the state file's inode and ctime, as the rollback to a file system snapshot does.
+func TestSavedReplaysOfASnapshotAreRefused(t *testing.T) {
+	directory, usedPath := t.TempDir(), filepath.Join(t.TempDir(), "run", "host.sock.replays")
+	previous := runUntilExit(t, directory)
+	for index, expectedCount := range []int{1, 0} {
+		if err := previous.SaveReplays([]*ovgatev1.FinalReplays{{Epoch: 1}}); err != nil {
+			t.Fatal(err)
+		}
+		next := New(directory)
+		next.UsedReplaysPath = usedPath
+		if vms, err := next.TakeReplays(); len(vms) != expectedCount {
+			t.Errorf("agent %d takes the records of %d VMs, expected %d: %v", index, len(vms), expectedCount, err)
+		}
+	}
+}

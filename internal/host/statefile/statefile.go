@@ -54,6 +54,9 @@ type changes struct {
 
 // File collects changes for Run, so that no packet waits for the disk. It is safe for concurrent use.
 type File struct {
+	// UsedReplaysPath, unless empty, names a file that a snapshot of the directory does not include.
+	UsedReplaysPath string
+
 	path      string
 	signal    wait.Signal
 	createdAt time.Time
