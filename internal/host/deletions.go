@@ -82,6 +82,9 @@ func (agent *Agent) getDeletionReport(id model.VMID) (model.Claim, bool) {
 
 // saveDeletion follows the table's deletion of id, so that a refused one never reaches the disk.
 func (agent *Agent) saveDeletion(id model.VMID) error {
+	if _, isUnconfirmed := agent.getDeletionReport(id); !isUnconfirmed {
+		return nil // Another deletion may hold the mutex while the disk hangs.
+	}
 	files := &agent.deletions
 	files.mutex.Lock()
 	defer files.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -96,4 +97,21 @@ func TestDeletionAfterARestartNeedsTheStateFile(t *testing.T) {
 	restartAgent(dataDirectory)
 	requireSuccess(t, agent.Delete(t.Context(), vm.ID))
 	waitUntil(t, "the gateway knows the deletion", func() bool { return gateway.getLocation(vm.ID).State == model.StateDeleted })
+}
+
+// The test holds the mutex as the write of a deletion does while the disk hangs.
+func TestConfirmedDeletionDoesNotWaitForTheDisk(t *testing.T) {
+	cluster := newTestCluster(t)
+	agent, vm := cluster.startHost("a"), newTestVM()
+	attachVM(t, agent, vm, 1, newRecordingGuest())
+	requireSuccess(t, agent.Delete(t.Context(), vm.ID))
+	reports := requireDeletionReports(t, agent, vm, 1)
+	agent.deletions.mutex.Lock()
+	defer agent.deletions.mutex.Unlock()
+	var isDone atomic.Bool
+	go func() {
+		agent.applyAnswers(reports, nil)
+		isDone.Store(agent.saveDeletion(vm.ID) == nil)
+	}()
+	waitUntil(t, "the reporter and a repeated deletion continue", isDone.Load)
 }

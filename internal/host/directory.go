@@ -227,7 +227,8 @@ func (agent *Agent) applyAnswers(reports []model.Claim, answers map[model.VMID]f
 	agent.answers.notifyWaiters()
 	for _, report := range reports {
 		if report.Location.State == model.StateDeleted {
-			agent.removeDeletion(report.Location.VM)
+			// The reports of other VMs must not wait for the disk.
+			agent.goroutines.Go(func() { agent.removeDeletion(report.Location.VM) })
 		}
 	}
 }

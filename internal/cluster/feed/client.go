@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,8 +26,12 @@ import (
 	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
-// callTimeout bounds one unary call to one control node.
-const callTimeout = 3 * time.Second
+const (
+	// callTimeout bounds one unary call to one control node.
+	callTimeout = 3 * time.Second
+	// lastWriteTimeout bounds the wait for a gateway's files at its exit. Other nodes have their content too.
+	lastWriteTimeout = 5 * time.Second
+)
 
 // ClientConfig describes how a node reaches the control nodes.
 type ClientConfig struct {
@@ -54,7 +59,12 @@ type Client struct {
 	// historyMark is the value of historyHeader, or nil before the first mark.
 	historyMark    atomic.Pointer[string]
 	historyChanged wait.Signal
-	answers        answerPositions
+	// portFile is nil without ClientConfig.PortUsePath.
+	portFile *portFile
+	// The writers of the files outlast each Subscription, so that a disk that hangs holds up no other incarnation.
+	stopWriters context.CancelFunc
+	writersDone chan struct{}
+	answers     answerPositions
 }
 
 type nodeCall func(context.Context, ovgatev1connect.NodeServiceClient) error
@@ -66,15 +76,41 @@ func NewClient(config ClientConfig) *Client {
 	}
 	client := &Client{config: config, historyChanged: wait.NewSignal()}
 	client.connections = newConnections(client)
-	if config.HistoryPath != "" {
-		client.loadHistoryMark()
-	}
+	client.startWriters()
 	client.preferredIndex.Store(rand.Int64N(int64(len(config.Controls))))
 	return client
 }
 
-// Close closes the connections. Every call must have returned.
-func (client *Client) Close() { closeSockets(client.connections) }
+func (client *Client) startWriters() {
+	ctx, stop := context.WithCancel(context.Background())
+	client.stopWriters, client.writersDone = stop, make(chan struct{})
+	var writers sync.WaitGroup
+	if client.config.HistoryPath != "" {
+		client.loadHistoryMark()
+		loaded := client.historyMark.Load()
+		writers.Go(func() { client.saveHistoryMarks(ctx, loaded) })
+	}
+	if path := client.config.PortUsePath; path != "" {
+		client.portFile = &portFile{path: path, logger: client.config.Logger, changed: wait.NewSignal()}
+		client.portFile.loadUses()
+		writers.Go(func() { client.portFile.runWriter(ctx) })
+	}
+	go func() {
+		writers.Wait()
+		close(client.writersDone)
+	}()
+}
+
+// Close closes the connections, and waits up to lastWriteTimeout for the files. Every call must have returned.
+func (client *Client) Close() {
+	closeSockets(client.connections)
+	client.stopWriters()
+	select {
+	case <-client.writersDone:
+	case <-time.After(lastWriteTimeout):
+		client.config.Logger.Warn("exiting without the last history mark and uses of public ports, because the disk does not answer", "timeout", lastWriteTimeout)
+	}
+}
 
 func (client *Client) callWithFailover(ctx context.Context, operation string, call nodeCall) (err error) {
 	firstIndex := int(client.preferredIndex.Load())

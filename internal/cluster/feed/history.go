@@ -73,9 +73,8 @@ func (client *Client) loadHistoryMark() {
 	}
 }
 
-// saveHistoryMarks writes the mark after its changes, until ctx ends.
-func (client *Client) saveHistoryMarks(ctx context.Context) {
-	var saved *string
+// saveHistoryMarks writes the mark after its changes, until ctx ends. saved is the mark that the file has.
+func (client *Client) saveHistoryMarks(ctx context.Context, saved *string) {
 	for hasFailed, isLast := false, false; !isLast; wait.Sleep(ctx, historySaveInterval) {
 		client.historyChanged.WaitUntil(ctx, time.Time{})
 		isLast = ctx.Err() != nil

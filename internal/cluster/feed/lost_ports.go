@@ -113,12 +113,12 @@ func (tracker *portTracker) listUses(confirmedAt time.Time) (uses []*ovgatev1.Re
 func (subscription *Subscription) savePortUses(now time.Duration) {
 	tracker := &subscription.ports
 	isDue := tracker.hasUnsavedUse || now-tracker.savedAt >= portSaveInterval
-	if !isDue || subscription.portFile == nil || subscription.controlOrigin.Load() == 0 {
+	if !isDue || subscription.client.portFile == nil || subscription.controlOrigin.Load() == 0 {
 		return
 	}
 	tracker.hasUnsavedUse, tracker.savedAt = false, now
 	if uses := tracker.listUses(subscription.getConfirmedTime()); len(uses) > 0 {
-		subscription.portFile.queueUses(uses)
+		subscription.client.portFile.queueUses(uses)
 	}
 }
 

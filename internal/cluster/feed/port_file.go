@@ -20,14 +20,15 @@ const PortUseFile = "public-ports.json"
 
 // portFile writes in the background, so that a slow disk does not delay the feed.
 type portFile struct {
-	path    string
-	logger  *slog.Logger
-	pending atomic.Pointer[ovgatev1.PortUses]
-	changed wait.Signal
+	path   string
+	logger *slog.Logger
+	// newest is the content that the file has or will get. pending is nil once its write has begun.
+	newest, pending atomic.Pointer[ovgatev1.PortUses]
+	changed         wait.Signal
 }
 
 // loadUses only logs a failure, because the feed replaces the content unless the store has rolled back.
-func (file *portFile) loadUses() []*ovgatev1.ReleasedPort {
+func (file *portFile) loadUses() {
 	saved := &ovgatev1.PortUses{}
 	content, err := sizelimit.ReadFile(file.path)
 	if err == nil {
@@ -35,13 +36,15 @@ func (file *portFile) loadUses() []*ovgatev1.ReleasedPort {
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		file.logger.Error("uses of public ports not loaded", "path", file.path, "error", err)
-		return nil
+		return
 	}
-	return saved.Uses
+	file.newest.Store(saved)
 }
 
 func (file *portFile) queueUses(uses []*ovgatev1.ReleasedPort) {
-	file.pending.Store(&ovgatev1.PortUses{Uses: uses})
+	content := &ovgatev1.PortUses{Uses: uses}
+	file.newest.Store(content)
+	file.pending.Store(content)
 	file.changed.Notify()
 }
 

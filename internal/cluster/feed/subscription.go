@@ -110,8 +110,6 @@ type Subscription struct {
 	position *ovgatev1.StorePosition
 
 	ports portTracker
-	// portFile is nil without ClientConfig.PortUsePath.
-	portFile *portFile
 	// revocationsLost is notified while the store lacks a revocation that this node has saved.
 	revocationsLost  wait.Signal
 	access           accessSet
@@ -137,9 +135,6 @@ func NewSubscription(client *Client, handler Handler, interceptor Interceptor) *
 		client: client, handler: handler, interceptor: interceptor, timing: hostTiming, origin: time.Now(),
 		hosts: map[string]uint64{}, overlays: map[uint32]uint64{}, drains: map[string]uint64{}, serverNames: map[string]uint64{},
 		ports: portTracker{holders: map[uint32]portHolder{}, unconfirmed: map[uint32]*ovgatev1.ReleasedPort{}}, revocationsLost: wait.NewSignal(),
-	}
-	if path := client.config.PortUsePath; path != "" {
-		subscription.portFile = &portFile{path: path, logger: client.config.Logger, changed: wait.NewSignal()}
 	}
 	if handler.Location != nil {
 		subscription.timing = gatewayTiming
@@ -205,14 +200,10 @@ func (subscription *Subscription) Run(ctx context.Context) {
 	var reporter sync.WaitGroup
 	defer reporter.Wait()
 	reporter.Go(func() { subscription.reportLostRevocations(ctx) })
-	if subscription.client.config.HistoryPath != "" {
-		reporter.Go(func() { subscription.client.saveHistoryMarks(ctx) })
-	}
-	if file := subscription.portFile; file != nil {
-		for _, use := range file.loadUses() {
+	if file := subscription.client.portFile; file != nil {
+		for _, use := range file.newest.Load().GetUses() {
 			subscription.ports.unconfirmed[use.Port] = use
 		}
-		reporter.Go(func() { file.runWriter(ctx) })
 	}
 	index, retryDelay := rand.IntN(len(connections)), initialRetryDelay
 	for number := uint64(1); ctx.Err() == nil; number++ {
