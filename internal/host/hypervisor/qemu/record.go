@@ -8,18 +8,22 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/process"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 const (
 	recordDirectoryName = "qemu"
 	recordSuffix        = ".json"
 	recordVersion       = 1
+	// restoreInterval separates the attempts to follow a recorded process, as during a lack of descriptors.
+	restoreInterval = time.Second
 )
 
 func (set *Set) getRecordPath(record *ovgatev1.QEMURecord) string {
@@ -79,10 +83,32 @@ func (set *Set) RestoreFollowers() (exited []*ovgatev1.QEMURecord, err error) {
 		}
 		if err != nil {
 			set.unfollowed = append(set.unfollowed, record)
-			set.Logger.Warn("a QEMU process is not followed until it is attached again", "path", path, "error", err)
+			set.Logger.Warn("a QEMU process is not followed; retrying", "path", path, "error", err)
+			set.goroutines.Go(func() {
+				for wait.Sleep(set.ctx, restoreInterval) && set.runCommand(func() error { return set.retryRestore(path) }) != nil {
+				}
+			})
 		}
 	}
 	return exited, nil
+}
+
+// retryRestore returns nil once the file at path needs no further attempt. Package libvirt follows its domains by itself.
+func (set *Set) retryRestore(path string) error {
+	record, err := readRecord(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if id, err := model.ParseVMID(record.Vm.GetId()); err != nil || record.Domain != nil || set.byID[id] != nil {
+		return nil
+	}
+	if _, err = set.addFollower(record); errors.Is(err, syscall.ESRCH) {
+		set.AddDeparture(record)
+		return nil
+	}
+	return err
 }
 
 // ListUnfollowed returns the VMs whose process RestoreFollowers could not follow, unless that is known to have exited.

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
@@ -32,4 +34,29 @@ func TestRestartIgnoresRecordOfAnotherProcess(t *testing.T) {
 			t.Errorf("with the domain %v, the exited records are %v and the file's error is %v, expected the file to stay, and only a domain's record", domain, exited, err)
 		}
 	}
+}
+
+// The record names a process that has exited, so that following it needs no device.
+func TestRestartRetriesARecordThatItCouldNotRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set, id := NewSet(t.Context(), Config{DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}), model.NewVMID()
+		record := &ovgatev1.QEMURecord{
+			Version: recordVersion, Vm: &ovgatev1.VMIdentity{Id: id.String(), Address: "10.1.0.5"}, Epoch: 1, ProcessStart: "another boot/1",
+			Process: &ovgatev1.QEMUProcess{Pid: int32(os.Getpid()), QmpSocket: filepath.Join(set.DataDirectory, "qmp")},
+		}
+		// A directory at the file's path makes the read fail, for root too.
+		if err := os.MkdirAll(set.getRecordPath(record), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		_, err := set.RestoreFollowers()
+		time.Sleep(3 * restoreInterval / 2)
+		synctest.Wait()
+		if err := errors.Join(err, os.Remove(set.getRecordPath(record)), set.saveRecord(record)); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(restoreInterval)
+		if synctest.Wait(); set.departures[id] == nil {
+			t.Error("the set has not taken the record")
+		}
+	})
 }
