@@ -14,6 +14,8 @@ To refuse whenever no ssh is found would end the use of paramiko and libssh, whi
 
 The independent test of this fix reached the wrong tenant with a proxy of another user, and below a script in a PID namespace that keeps the outer `/proc`. In both, the search for ssh ended at an executable that it could not read. The proxy now also follows the names and parent IDs in `/proc`, which everyone can read, and fails if they lead to an ssh through a process that it cannot read. A first version lacked that condition, and refused an `ssh` that is a link to another name.
 
-**What remains.** An unprivileged proxy below a container's first process cannot read that process's stdin, and so still misses the client. From reading: `Include /dev/stdin`, a file that changes between the two evaluations, and a wrapper that copies the stream into another pipe inside the namespace.
+That test also found an unprivileged proxy below a container's first process, whose stdin it cannot read. Outside the initial PID namespace, the proxy now fails if its stdin comes from an ancestor that it cannot read. A library inside the container has made the pipe itself and can be read, so it still works, unless it runs the proxy as another user. A link named `ssh` to `ssh.openssh` or the like, which the proxy had ignored, is now checked like ssh itself.
+
+**What remains.** From reading: `Include /dev/stdin`, a file that changes between the two evaluations, and a wrapper that copies the stream into another pipe inside the namespace.
 
 **Test.** `TestSSHProxyRefusesSettingsThatItCannotRead`.

@@ -39,13 +39,26 @@ func TestSSHProxyRefusesSettingsThatItCannotRead(t *testing.T) {
 		expectFailure(t, runSSH("", "-F", server.ClientConfigFile, "-o", option, server.HostName), "another PID namespace cannot be checked")
 	}
 
-	// The proxy can read a client whose executable has another name, and so does not refuse it.
+	// Below the namespace's first process, which it cannot read, the proxy knows only whether a readable ancestor has made its stdin.
+	container := "unshare --pid --fork --mount-proc sh -c '\"$@\"; true' sh setpriv --bounding-set -all --inh-caps -all"
+	for _, proxy := range []string{connect + " %p", "sh -c '" + connect + " %p; true'"} {
+		option := "ProxyCommand=" + container + " " + proxy
+		expectFailure(t, runSSH("", "-F", server.ClientConfigFile, "-o", option, server.HostName), "another PID namespace cannot be checked")
+	}
+	banner, err := harness.Run(cluster.NewCommand("sh", "-c", fmt.Sprintf("%s sh -c 'echo | %s 22 2>&1; true'", container, connect)))
+	if !strings.HasPrefix(banner, "SSH-2.0") {
+		t.Errorf("a client inside the namespace got %q and %v, expected the server's identification", banner, err)
+	}
+
+	// The proxy checks a client whose executable has another name.
 	sshPath, err := exec.LookPath("ssh")
 	check(t, err)
 	check(t, exec.Command("cp", sshPath, filepath.Join(directory, "ssh.openssh")).Run())
 	check(t, os.Symlink("ssh.openssh", filepath.Join(directory, "ssh")))
 	_, err = harness.Run(cluster.NewCommand("env", filepath.Join(directory, "ssh"), "-F", server.ClientConfigFile, server.HostName, "true"))
 	check(t, err)
+	_, err = harness.Run(cluster.NewCommand("env", filepath.Join(directory, "ssh"), "-F", server.ClientConfigFile, "-M", "-S", filepath.Join(directory, "master"), server.HostName, "true"))
+	expectFailure(t, err, "would start a master connection")
 
 	// ssh and its proxy each evaluate the line, and so does a connect that takes itself for the proxy.
 	for producer, expectedCount := range map[string]int{"": 2, "true|": 3} {

@@ -9,11 +9,17 @@ import (
 	"strings"
 )
 
-// process describes a running program. arguments lacks the program's name.
+// process describes a running program. command is the first word of its command line, and arguments the others.
 type process struct {
-	id, parentID int
-	executable   string
-	arguments    []string
+	id, parentID        int
+	executable, command string
+	arguments           []string
+}
+
+// isSSH also accepts a link named ssh to an executable such as ssh.openssh, but not one to another client, such as dbclient.
+func (program process) isSSH() bool {
+	name := filepath.Base(program.executable)
+	return name == "ssh" || filepath.Base(program.command) == "ssh" && strings.Contains(name, "ssh")
 }
 
 // Client is the OpenSSH client whose ProxyCommand this process is.
@@ -35,7 +41,7 @@ func findClientFrom(id int) (client Client, isFound bool) {
 		if err != nil {
 			break // The process belongs to another user, or has exited.
 		}
-		if filepath.Base(ancestor.executable) == "ssh" {
+		if ancestor.isSSH() {
 			return Client{ancestor}, true
 		}
 		id = ancestor.parentID

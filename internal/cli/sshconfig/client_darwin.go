@@ -23,7 +23,7 @@ func readProcess(id int) (process, error) {
 	if err != nil || count == 0 || int(count) > len(words) {
 		return process{}, fmt.Errorf("kern.procargs2 of process %d has %d bytes, expected %d arguments", id, len(value), count)
 	}
-	return process{id: id, parentID: int(info.Eproc.Ppid), executable: executable, arguments: words[1:count]}, nil
+	return process{id: id, parentID: int(info.Eproc.Ppid), executable: executable, command: words[0], arguments: words[1:count]}, nil
 }
 
 // IsClientHidden returns false, because only Linux has PID namespaces.

@@ -15,8 +15,8 @@ func readProcess(id int) (process, error) {
 	executable, executableErr := os.Readlink(directory + "exe")
 	commandLine, commandLineErr := os.ReadFile(directory + "cmdline")
 	_, parentID, statusErr := readStatus(strconv.Itoa(id))
-	arguments := strings.Split(strings.TrimSuffix(string(commandLine), "\x00"), "\x00")[1:]
-	return process{id: id, parentID: parentID, executable: executable, arguments: arguments}, errors.Join(executableErr, commandLineErr, statusErr)
+	words := strings.Split(strings.TrimSuffix(string(commandLine), "\x00"), "\x00")
+	return process{id: id, parentID: parentID, executable: executable, command: words[0], arguments: words[1:]}, errors.Join(executableErr, commandLineErr, statusErr)
 }
 
 // readStatus returns the program name and the parent's ID of the process /proc/entry, which every user can read.
@@ -48,6 +48,7 @@ func hasUnreachableClient() bool {
 
 // IsClientHidden reports whether stdin is a pipe or a socket that may lead to a client which FindClient cannot find:
 // an unreachable ancestor is one, or the first process of this PID namespace, or one that has entered it, has passed stdin down.
+// In a container, stdin from an unreadable ancestor may be such a one.
 func IsClientHidden() bool {
 	stdin, err := os.Stdin.Stat()
 	if err != nil || stdin.Mode()&(os.ModeNamedPipe|os.ModeSocket) == 0 {
@@ -57,13 +58,21 @@ func IsClientHidden() bool {
 	if ancestor.parentID == 0 || hasUnreachableClient() {
 		return true
 	}
+	isInherited := true
 	for ancestor.parentID != 0 {
 		if ancestor, err = readProcess(ancestor.parentID); err != nil {
-			return false
+			return isInherited && !isInitialPIDNamespace()
 		}
+		inherited, err := os.Stat(fmt.Sprintf("/proc/%d/fd/0", ancestor.id))
+		isInherited = err == nil && os.SameFile(stdin, inherited)
 	}
-	inherited, err := os.Stat(fmt.Sprintf("/proc/%d/fd/0", ancestor.id))
-	return err == nil && os.SameFile(stdin, inherited)
+	return isInherited
+}
+
+func isInitialPIDNamespace() bool {
+	const initialNamespace = "pid:[4026531836]" // The kernel's PID_NS_INIT_INO.
+	namespace, _ := os.Readlink("/proc/self/ns/pid")
+	return namespace == initialNamespace
 }
 
 // WriteStderr drops message if the client has exited, or if its stderr is a socket. It does not keep the stream open,
