@@ -1,6 +1,8 @@
 package promises
 
 import (
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -11,11 +13,23 @@ import (
 
 const (
 	ruleFailover      = "Failover: a session outlasts its gateway"
-	ruleFailoverTime  = "Failover: a session continues within 7 s"
+	ruleFailoverTime  = "Failover: a session continues within 2 s of the verdict"
 	ruleFailoverReset = "Failover: a session that does not continue is reset within 40 s"
 
+	ruleFailoverGuest = "Failover: the guest of a session that does not continue is reset within 35 s of running time"
+
 	failoverResetLimit = 40 * time.Second
+	// failoverWait is the time by which failover delays a guest's reset, and for which an agent keeps a closed connection's record.
+	failoverWait = 30 * time.Second
 )
+
+// verdictRecord is a node's log record of a verdict that it has issued.
+type verdictRecord struct {
+	Gateway string
+	Time    time.Time
+}
+
+var verdictPattern = regexp.MustCompile(`(?m)^time=(\S+) .* msg="issuing a verdict.* gateway=(\S+)`)
 
 // TestFailoverKeepsPromises loses gateways in every way while VMs migrate. All clients have failover.
 func TestFailoverKeepsPromises(t *testing.T) {
@@ -46,6 +60,51 @@ func TestDisturbedFailoverKeepsPromises(t *testing.T) {
 	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleEOF, ruleUpload, ruleSurvival, ruleGuestSurvival, ruleStall, ruleFailover, ruleFailoverTime)
 }
 
+func (r *run) recordVerdicts() {
+	for _, process := range r.listProcesses() {
+		log, err := os.ReadFile(process.LogFile)
+		r.reportError(err)
+		for _, match := range verdictPattern.FindAllStringSubmatch(string(log), -1) {
+			issueTime, err := time.Parse(time.RFC3339, match[1])
+			r.reportError(err)
+			addRecord(r.history, &r.history.Verdicts, verdictRecord{Gateway: match[2], Time: issueTime})
+		}
+	}
+}
+
+// waitForGuestResets returns when the guests' connections have ended, or the agents no longer wait for a failover.
+func (r *run) waitForGuestResets() {
+	for deadline := time.Now().Add(failoverResetLimit - settleTime); time.Now().Before(deadline) && r.history.hasOpenGuestConnection(); {
+		time.Sleep(time.Second)
+	}
+}
+
+// hasOpenGuestConnection disregards the VMs that have been removed.
+func (h *history) hasOpenGuestConnection() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	openVMs := map[uint64]string{}
+	for _, guest := range h.Guests {
+		if guest.Result == "" && !slices.ContainsFunc(h.Removals, func(removal removalRecord) bool { return removal.VM == guest.VM }) {
+			openVMs[guest.SessionID] = guest.VM
+		} else if guest.Result != resultStalled {
+			delete(openVMs, guest.SessionID)
+		}
+	}
+	return len(openVMs) > 0
+}
+
+// findVerdictTime returns the time of the first verdict after loss, or P3's limit for it if that comes first.
+func (c *checker) findVerdictTime(loss faultRecord) time.Time {
+	earliest := c.findQuorumSilence(loss.Node, loss.Inner.Start).Add(resetLimit)
+	for _, verdict := range c.Verdicts {
+		if verdict.Gateway == loss.Node && verdict.Time.After(loss.Outer.Start) && verdict.Time.Before(earliest) {
+			earliest = verdict.Time
+		}
+	}
+	return earliest
+}
+
 // getFailoverWait returns the time from loss until s has moved or ended. ruleFailoverTime or ruleFailoverReset bounds it.
 func (c *checker) getFailoverWait(s sessionRecord, loss faultRecord) span {
 	// A transfer that the loss has overtaken ends no wait.
@@ -58,16 +117,16 @@ func (c *checker) getFailoverWait(s sessionRecord, loss faultRecord) span {
 	return span{loss.Outer.Start, c.getFailoverDeadline(s, loss)}
 }
 
-// getFailoverDeadline allows P3's 5 s for the verdict, and the 2 s of docs/failover.md from then on. The time starts again
-// with each fault before it that may have met the chosen successor, the control plane or the client's new connection.
+// getFailoverDeadline allows the 2 s of docs/failover.md from the verdict on. They start again after each fault that may have met
+// the chosen successor, with its verdict, or the control plane or the client's new connection, with 5 s for their recovery.
 func (c *checker) getFailoverDeadline(s sessionRecord, loss faultRecord) time.Time {
-	start := c.findQuorumSilence(loss.Node, loss.Inner.Start)
+	start := c.findVerdictTime(loss)
 	for {
-		deadline, latest := c.getGuestDeadline(s, start.Add(stallLimit)), start
-		for _, fault := range c.findFaults("", span{start, deadline}, slices.Concat(gatewayLosses, controlOutages, []string{networkClientAddress})...) {
-			restart := fault.Outer.End
+		deadline, latest := c.extendPastOutages(s, start.Add(stallLimit)), start
+		for _, fault := range c.findFaults("", span{loss.Inner.Start, deadline}, slices.Concat(gatewayLosses, controlOutages, []string{networkClientAddress})...) {
+			restart := fault.Outer.End.Add(resetLimit)
 			if slices.Contains(gatewayLosses, fault.Kind) {
-				restart = c.findQuorumSilence(fault.Node, fault.Inner.Start)
+				restart = c.findVerdictTime(fault)
 			}
 			if restart.After(latest) {
 				latest = restart
@@ -95,6 +154,18 @@ func (c *checker) checkFailoverTime(s sessionRecord, loss faultRecord) {
 	}
 }
 
+// getFailoverDelay returns the time by which failover may delay the reset of the guest of s. An agent does not count its pauses.
+func (c *checker) getFailoverDelay(s sessionRecord, loss faultRecord) time.Duration {
+	verdictTime := c.findVerdictTime(loss)
+	wait := span{verdictTime, verdictTime.Add(failoverWait)}
+	for _, pause := range c.pauses[s.VM] {
+		if pause.overlaps(wait) {
+			wait.End = wait.End.Add(pause.getDuration())
+		}
+	}
+	return wait.getDuration()
+}
+
 // checkFailover replaces checkResets. losses are those of the holders of s.
 func (c *checker) checkFailover(s sessionRecord, losses []faultRecord) {
 	if len(losses) == 0 {
@@ -107,22 +178,17 @@ func (c *checker) checkFailover(s sessionRecord, losses []faultRecord) {
 	if client.Code(s.Result) == client.CodeGatewayLost {
 		c.expect(ruleFailoverReset, s.EndTime.Before(loss.Inner.Start.Add(failoverResetLimit)), "%s; %s", s, loss)
 	}
+	if _, hasMoved := c.findTransferTime(s, loss.Outer.Start); !hasMoved && c.isCertainLoss(s, loss) {
+		c.checkGuestReset(s, loss, ruleFailoverGuest, c.getFailoverDelay(s, loss))
+	}
 	isNew := s.Dial.End.After(loss.Outer.Start.Add(-deliveryAllowance))
 	// A pause that begins as the session opens delays the round trip after which the gateway sends the ticket.
 	isNew = isNew || strings.Contains(s.Detail, "no failover ticket") && slices.ContainsFunc(c.pauses[s.VM], func(pause span) bool {
 		return pause.contains(span{s.Dial.End.Add(deliveryAllowance), loss.Outer.Start})
 	})
-	hasGuestEnded := guest.Result != "" && guest.Result != resultReset && guest.Time.Before(s.EndTime) || c.isRemovedBy(s.VM, s.EndTime)
-	// A handoff carries only a part of a large backlog.
-	hasMovedBacklog := strings.Contains(s.Detail, "lacks bytes") && slices.ContainsFunc(c.pauses[s.VM], span{s.Dial.End, s.EndTime}.overlaps)
+	hasGuestEnded := guest.Result == resultAborted && guest.Time.Before(s.EndTime) || guest.Result == resultEOF && guest.Time.Add(failoverWait).Before(s.EndTime) ||
+		c.isRemovedBy(s.VM, s.EndTime)
 	// An agent's restart drops the record, and only a live gateway restores it.
 	hasLostRecord := len(c.findHostFaults(s.VM, span{loss.Outer.Start.Add(-deliveryAllowance), s.EndTime}, hostAgentRestart)) > 0
-	c.expect(ruleFailover, client.Code(s.Result) != client.CodeGatewayLost || isNew || hasLostRecord || hasGuestEnded || hasMovedBacklog, "%s; %s; %s", s, loss, guest)
-}
-
-// mayAwaitFailover reports whether the run has ended before the agent had to reset the guest of s.
-func (c *checker) mayAwaitFailover(s sessionRecord) bool {
-	return c.HasFailover && slices.ContainsFunc(c.findLosses(s, s.EndTime), func(loss faultRecord) bool {
-		return c.Run.End.Before(loss.Inner.Start.Add(failoverResetLimit))
-	})
+	c.expect(ruleFailover, client.Code(s.Result) != client.CodeGatewayLost || isNew || hasLostRecord || hasGuestEnded, "%s; %s; %s", s, loss, guest)
 }

@@ -172,6 +172,7 @@ type history struct {
 	Removals    []removalRecord
 	Faults      []faultRecord
 	Transfers   []transferRecord
+	Verdicts    []verdictRecord
 	Offers      []offerRecord
 	Admissions  []admissionRecord
 	Revocations []revocationRecord

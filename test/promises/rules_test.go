@@ -118,12 +118,18 @@ func (c *checker) checkSession(s sessionRecord) {
 	c.checkStalls(s, losses)
 	c.checkUpgrades(s, isExplained)
 	c.checkDegradation(s)
+	c.checkFormerHolders(s, isExplained)
+	c.checkDrains(s)
 	if c.HasFailover {
 		c.checkFailover(s, losses)
 		return
 	}
-	for _, loss := range losses {
+	for index, loss := range losses {
 		switch holders := c.listPossibleHolders(s, loss); {
+		case len(holders) > 1 && index == len(losses)-1 && client.Code(s.Result) == client.CodeGatewayLost:
+			moved := s
+			moved.Gateway = loss.Node
+			c.checkResets(moved, loss, ruleInterruptedTransfer)
 		case !c.isCertainLoss(s, loss):
 		case holders[0] == s.Gateway:
 			c.checkResets(s, loss, ruleClientReset)
@@ -133,8 +139,6 @@ func (c *checker) checkSession(s sessionRecord) {
 			c.checkResets(moved, loss, ruleNewHolder)
 		}
 	}
-	c.checkFormerHolders(s, isExplained)
-	c.checkDrains(s)
 }
 
 // isResetRequested reports whether the guest, a withdrawal of access or a drain's deadline explains a reset of s at resetTime.
@@ -271,7 +275,7 @@ func (c *checker) checkEnds(s sessionRecord) {
 		c.expect(ruleClientEnd, s.EndTime.Sub(removal.End) <= endLimit, "%s; the VM was removed %s", s, removal)
 	}
 	// A live gateway resets the guest without the agent's record.
-	if !isRemoved && !c.mayAwaitFailover(s) && (!c.mayBeUntracked(s) || len(c.findLosses(s, c.getGuestDeadline(s, s.EndTime))) == 0) {
+	if !isRemoved && (!c.mayBeUntracked(s) || len(c.findLosses(s, c.getGuestDeadline(s, s.EndTime))) == 0) {
 		c.expect(ruleGuestEnd, guest.Result != "", "%s; the guest's connection is still open", s)
 	}
 	switch guest.Result {
@@ -349,6 +353,12 @@ func (c *checker) checkResets(s sessionRecord, loss faultRecord, clientRule stri
 			silenceStart.Sub(loss.Inner.Start), deadline.Sub(loss.Inner.Start)-resetLimit, loss)] = true
 	}
 	c.expect(clientRule, !s.EndTime.After(deadline), "%s; %s", s, loss)
+	c.checkGuestReset(s, loss, ruleGuestReset, 0)
+}
+
+// checkGuestReset expects the end of the guest's connection within delay after P3's deadline.
+func (c *checker) checkGuestReset(s sessionRecord, loss faultRecord, rule string, delay time.Duration) {
+	silenceStart := c.findQuorumSilence(cmp.Or(loss.Node, s.Gateway), loss.Inner.Start)
 	guest, isKnown := c.guests[s.ID]
 	if !isKnown || c.mayBeUntracked(s) || getBehavior(s.ID) == behaviorSlowRead {
 		return // A slow reader notices its reset late. ruleGuestEnd applies to it.
@@ -357,8 +367,8 @@ func (c *checker) checkResets(s sessionRecord, loss faultRecord, clientRule stri
 		// The isolated gateway reaches its clients, but no host gets a verdict until the partition ends.
 		silenceStart = loss.Outer.End
 	}
-	if deadline = c.getGuestDeadline(s, silenceStart); deadline.Before(c.Run.End) {
-		c.expect(ruleGuestReset, guest.Result != "" && !guest.Time.After(deadline), "%s; %s; %s, %s after the deadline", s, loss, guest, guest.Time.Sub(deadline))
+	if deadline := c.getGuestDeadline(s, silenceStart.Add(delay)); deadline.Before(c.Run.End) {
+		c.expect(rule, guest.Result != "" && !guest.Time.After(deadline), "%s; %s; %s, %s after the deadline", s, loss, guest, guest.Time.Sub(deadline))
 	}
 }
 
@@ -413,8 +423,11 @@ func (f faultRecord) interrupts(node string) bool {
 
 // getGuestDeadline returns the time by which the guest of s must be reset after a loss at lossTime.
 func (c *checker) getGuestDeadline(s sessionRecord, lossTime time.Time) time.Time {
-	deadline := lossTime.Add(resetLimit)
-	// A guest that cannot be reached at the deadline is reset when it resumes.
+	return c.extendPastOutages(s, lossTime.Add(resetLimit))
+}
+
+// extendPastOutages postpones a deadline at which the guest of s cannot be reached until stallLimit after its resume.
+func (c *checker) extendPastOutages(s sessionRecord, deadline time.Time) time.Time {
 	for _, outage := range c.listOutages(s.VM, func(cut faultRecord, host string) bool { return cut.Sides.IsOnLosingSide(host) }) {
 		if outage.Start.Before(deadline) && outage.End.Add(stallLimit).After(deadline) {
 			deadline = outage.End.Add(stallLimit)
@@ -426,15 +439,15 @@ func (c *checker) getGuestDeadline(s sessionRecord, lossTime time.Time) time.Tim
 // checkAddresses compares the periods in which incarnations with the same address had sessions.
 func (c *checker) checkAddresses() {
 	type lease struct {
-		address     string
-		incarnation uint64
+		gateway, address string
+		incarnation      uint64
 	}
 	periods := map[lease]span{}
 	for _, s := range c.Sessions {
 		if c.hasMovedInDial(s) {
 			continue
 		}
-		key := lease{s.IngressAddress, s.Incarnation}
+		key := lease{s.Gateway, s.IngressAddress, s.Incarnation}
 		period, found := periods[key]
 		if !found || s.Dial.End.Before(period.Start) {
 			period.Start = s.Dial.End
@@ -448,6 +461,9 @@ func (c *checker) checkAddresses() {
 		for second, secondPeriod := range periods {
 			if first.address == second.address && first.incarnation < second.incarnation {
 				c.expect(ruleAddress, !firstPeriod.overlaps(secondPeriod), "%s had sessions of two incarnations, %s and %s", first.address, firstPeriod, secondPeriod)
+			}
+			if first.gateway == second.gateway && first.incarnation < second.incarnation && firstPeriod.overlaps(secondPeriod) {
+				c.expect(ruleRetention, first.address != second.address, "%s had %s again from %s, beside its former sessions of %s", first.gateway, first.address, secondPeriod, firstPeriod)
 			}
 		}
 	}

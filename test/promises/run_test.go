@@ -157,6 +157,7 @@ func recordHistory(t *testing.T, s scenario) *history {
 	r.history.HasFailover, r.history.SessionLimit = s.hasFailover, s.sessionLimit
 	if s.hasTransfers {
 		r.recordTransfers()
+		r.recordVerdicts()
 	}
 	if s.historyFile != "" {
 		r.reportError(replaceDirectory(strings.TrimSuffix(s.historyFile, ".json")+"-logs", filepath.Join(r.cluster.Directory, "logs")))
@@ -335,6 +336,9 @@ func (r *run) runWorkload() {
 		})
 	}
 	time.Sleep(settleTime)
+	if r.hasFailover {
+		r.waitForGuestResets()
+	}
 	r.history.Run.End = time.Now()
 }
 

@@ -89,8 +89,8 @@ func listSoakRules(h *history) []string {
 	}
 	// checkFailover replaces these.
 	return append(slices.DeleteFunc(slices.Clone(fleetRules), func(rule string) bool {
-		return rule == ruleClientReset || rule == ruleGuestReset || rule == ruleDrain
-	}), ruleFailover)
+		return rule == ruleClientReset || rule == ruleGuestReset
+	}), ruleFailover, ruleFormerHolder)
 }
 
 func loadSamples(t *testing.T) map[string][]sample {

@@ -21,6 +21,9 @@ import (
 const (
 	ruleFormerHolder = "P1: a session outlasts the gateway that has transferred it"
 	ruleNewHolder    = "P3: the client is reset within 5 s of the loss of its new gateway"
+	ruleRetention    = "P5: a restarted gateway gets another address while its former sessions last"
+	// ruleInterruptedTransfer is for a session that has ended with a gateway that was lost within transferUncertainty of its move.
+	ruleInterruptedTransfer = "P3: the client is reset within 5 s of a loss during its transfer"
 
 	// transferUncertainty is the time around a transfer in which either gateway counts as the session's.
 	transferUncertainty = time.Second
@@ -48,9 +51,22 @@ func TestTransfersKeepPromises(t *testing.T) {
 	}
 	deadlineDrain := getFault(gatewayTransferDrain)
 	deadlineDrain.inject = newDrain("--deadline", "1m", "--wait")
-	s.schedules[0].faults = append(s.schedules[0].faults, deadlineDrain, addHolderLosses(getFault(gatewayTransferDrain)), newRollingReboot())
+	s.schedules[0].faults = append(s.schedules[0].faults, deadlineDrain, addHolderLosses(getFault(gatewayTransferDrain)), newInterruptedDrain(), newRollingReboot())
 	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleEOF, ruleSurvival, ruleGuestSurvival, ruleStall, ruleGuestReset, ruleGuestEnd,
-		ruleDrain, ruleDrainWait, ruleFormerHolder, ruleNewHolder)
+		ruleDrain, ruleDrainWait, ruleFormerHolder, ruleNewHolder, ruleRetention)
+}
+
+// newInterruptedDrain kills a gateway while it transfers its sessions.
+func newInterruptedDrain() fault {
+	kill := getFault(gatewayKill)
+	kill.prepare = func(r *run, _ *rand.Rand, record *faultRecord) {
+		r.retryOvgate("gateway", "drain", record.Node, "--transfer")
+	}
+	kill.finish = func(r *run, record *faultRecord) {
+		r.retryOvgate("gateway", "undrain", record.Node)
+		waitForAllGateways(r, record)
+	}
+	return kill
 }
 
 // addHolderLosses kills the drained gateway, and then freezes one of its successors, whose clients need a verdict.
