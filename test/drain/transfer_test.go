@@ -292,3 +292,26 @@ func TestAddressStaysLeasedForATransferredSession(t *testing.T) {
 		t.Errorf("the new process had address %s after %s, expected %s after the quarantine of %s", getIngressAddress(next), delay, address, quarantine)
 	}
 }
+
+// The client closes first, which leaves the gateway's end of the connection in TIME_WAIT for a minute.
+func TestAddressOfATransferredSessionIsReleasedAfterAnOrderlyClose(t *testing.T) {
+	t.Parallel()
+	fleet := duplex.StartFleet(t, "--controls", "1", "--gateways", "2")
+	session := fleet.Guest.OpenThrough(fleet.Dialer, gateway)
+	address := getIngressAddress(session)
+	checkRelease := func() error {
+		leases, err := fleet.Dialer.Admin().ListLeases(t.Context(), &ovgatev1.ListLeasesRequest{})
+		if slices.ContainsFunc(leases.GetLeases(), func(lease *ovgatev1.Lease) bool { return lease.Address == address && lease.ReusableAt == nil }) {
+			return fmt.Errorf("the leases are %v, expected the release of %s", leases, address)
+		}
+		return err
+	}
+	terminateFirstProcess(t, fleet)
+	waitForFirstProcessExit(t, fleet)
+	duplex.RequireExchange(t, session)
+	if checkRelease() == nil {
+		t.Fatalf("%s was released with an open session", address)
+	}
+	duplex.RequireClose(t, session)
+	harness.WaitUntil(t, 75*time.Second, checkRelease)
+}
