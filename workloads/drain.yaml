@@ -18,7 +18,6 @@ skew:
   shared_prefix_fraction: 0.8
 sessions:
   concurrent_count: 250
-  reconnect: {immediate_fraction: 0.8, initial_backoff_ms: 100, max_backoff_ms: 3000}
   kinds:
   - name: shell
     session_count: 100
@@ -61,3 +60,5 @@ expected:
   drain_max_ms: 10000
   transfer_gap_p99_ms: 250
   transfer_gap_max_ms: 2000
+  phases:
+  - {phase: fill, refusal_fraction_max: 0.001}

@@ -160,6 +160,7 @@ expected:
   vm_loss_reset_max_ms: 20000
   pause_delay_max_ms: 250
   bulk_catch_up_max_ms: 3000
+  drain_max_ms: 50000 # 20 s, and the longest blackout, which a drain must outlast
   transfer_gap_max_ms: 2000
   phases:
   - {phase: baseline, refusal_fraction_max: 0.001}
