@@ -84,7 +84,7 @@ func TestSessionLimitCoversTheFleet(t *testing.T) {
 		}},
 		{"the loss of the deciding control node", func() {
 			// The other control nodes can miss the sessions of the last 0.2 s, and nothing shows their counts.
-			time.Sleep(1500 * time.Millisecond)
+			time.Sleep(300 * time.Millisecond)
 			test.RunSim("node", "kill", "control-0")
 		}},
 		{"its return", func() { test.RunSim("node", "start", "control-0") }},
