@@ -218,6 +218,16 @@ func TestServerNames(t *testing.T) {
 			}
 		}
 	})
+	run("a name with a trailing dot is passed through", func(t *testing.T, _ *harness.Cluster) {
+		// crypto/tls would remove the dot.
+		hello := bytes.Replace(encodeClientHello(passed.DNSName+"x"), []byte(passed.DNSName+"x"), []byte(passed.DNSName+"."), 1)
+		conn := dialEndpoint(t, endpoint)
+		defer conn.Close()
+		if _, err := conn.Write(hello); err != nil {
+			t.Fatal(err)
+		}
+		requireInput(t, conn, hello)
+	})
 	run("a fragmented ClientHello is routed and passed on unchanged", func(t *testing.T, _ *harness.Cluster) {
 		requireEcho(t, tls.Client(&fragmentingConn{Conn: dialEndpoint(t, endpoint)}, certificate.newClientConfig(terminated.DNSName)))
 		conn := &fragmentingConn{Conn: dialEndpoint(t, endpoint)}

@@ -94,9 +94,9 @@ func (client *namedClient) startSession(input []byte, termination *clientleg.Ter
 // nameRouter implements admission.Router for namedClients.
 type nameRouter struct{ server *Server }
 
-// SelectRoute has no default: a name selects its own service or none.
+// SelectRoute has no default: a name selects its own service or none. Chromium sends the trailing dot of a URL's name.
 func (router nameRouter) SelectRoute(conn net.Conn, serverName string) admission.Route {
-	client, service := conn.(*namedClient), router.server.findNamedService(strings.Map(lowerASCII, serverName))
+	client, service := conn.(*namedClient), router.server.findNamedService(strings.Map(lowerASCII, strings.TrimSuffix(serverName, ".")))
 	if service == nil {
 		return admission.Route{Refusal: reasonUnknownName}
 	}
