@@ -8,6 +8,8 @@
 
 Repeating the read a few times was rejected, because it only moves the threshold. Waiting for any damaged majority was too: those files are lost for certain, and the operator could only accept that. A member of 0.2.0 ignores the mark.
 
-The independent test of this fix found one more path: bbolt discards the error of reading its header, and reports an invalid database. The store now reads the header first. A transient error in a later page arrives as SIGBUS and still counts as damage, unless the concurrent checksum of the file gets it too. So does an injected error that spares the first read of the header and hits bbolt's.
+The independent tests of this fix found two more paths. bbolt discards the error of reading its header, and reports an invalid database. Reading the header first only moved that to the second read. An error in a later page arrives as SIGBUS, and a lock that another process holds as a timeout.
 
-**Tests.** `store.TestFailedReadOfTheHeaderIsReported`, `store.TestShortageOfDescriptorsIsNoDamage`, `store.TestUnreadableMajorityLosesNoWrite` and `store.TestPlanStart`.
+Listing such paths cannot end, so the rule is now that only bytes which were read successfully can be damaged. If the check of the mapped file fails for any reason, the store copies the file into memory with plain reads, whose errors it sees, and checks the copy. That costs the database's size in memory, only after a failure. The same mistake was in two more places: etcd's reader of the log panics with the error of `fstat`, which became text, and its search for a pending snapshot takes a failed `stat` for a missing file.
+
+**Tests.** `store.TestFailureOfTheMappedReadIsNoDamage`, `store.TestPanicKeepsTheErrorOfASystemCall`, `store.TestFailedReadOfTheHeaderIsReported`, `store.TestShortageOfDescriptorsIsNoDamage`, `store.TestUnreadableMajorityLosesNoWrite` and `store.TestPlanStart`.

@@ -50,3 +50,35 @@ func TestFailedReadOfTheHeaderIsReported(t *testing.T) {
 		t.Errorf("inspectDatabase returned %v, expected EISDIR", err)
 	}
 }
+
+// Like a failed read of its header, a lock makes bbolt fail without the error of a system call.
+func TestFailureOfTheMappedReadIsNoDamage(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "db")
+	if err := createDatabase(path, newEtcdLogger(slog.Default()), 1, []backupRecord{{Key: []byte("key"), Value: []byte("value")}}); err != nil {
+		t.Fatal(err)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
+		t.Fatal(err)
+	}
+	summary := databaseSummary{keepsWrites: true}
+	if err := summary.readFile(path, nil); err != nil || len(summary.writes) != 1 {
+		t.Errorf("readFile returned %v and the writes %v, expected the one record", err, summary.writes)
+	}
+}
+
+// etcd's reader of the write-ahead log panics with the error of fstat.
+func TestPanicKeepsTheErrorOfASystemCall(t *testing.T) {
+	err := func() (err error) {
+		defer convertPanic(&err, "malformed file")
+		panic(&os.PathError{Op: "stat", Path: "0.wal", Err: syscall.EIO})
+	}()
+	if !isFailedRead(err) {
+		t.Errorf("%v counts as damage, expected a failed read", err)
+	}
+}

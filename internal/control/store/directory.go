@@ -14,9 +14,7 @@ import (
 	"strings"
 	"syscall"
 
-	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ovgate/ovgate/internal/util/atomicfile"
@@ -148,10 +146,14 @@ func (d *dataDirectory) readReplica() (*storedReplica, error) {
 	}
 	databasePath := datadir.ToBackendFileName(path)
 	// A snapshot from the leader keeps this name until etcd has installed it.
-	if pendingPath, err := snap.New(zap.NewNop(), datadir.ToSnapDir(path)).DBFilePath(log.Snapshot.Index); err == nil {
-		if new(databaseSummary).readReplica(databasePath, log) != nil {
+	pendingPath := filepath.Join(datadir.ToSnapDir(path), fmt.Sprintf("%016x.snap.db", log.Snapshot.Index))
+	if _, err = os.Stat(pendingPath); err == nil {
+		if err = new(databaseSummary).readReplica(databasePath, log); err != nil {
 			databasePath = pendingPath
 		}
+	}
+	if isFailedRead(err) {
+		return nil, err
 	}
 	summary := &databaseSummary{keepsWrites: d.config.Preload != nil}
 	verified := &verifiedDatabase{summary: summary, checksums: log.Checksums}

@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -60,33 +61,47 @@ func inspectDatabase(path string, checksums []revisionChecksum) (summary databas
 	return summary, err
 }
 
-func (s *databaseSummary) readFile(path string, checksums []revisionChecksum) (err error) {
-	defer func() {
-		if err != nil {
-			err = fmt.Errorf("read database %s: %w", path, err)
-		}
-	}()
+// readFile fails either with the error of a system call, or because bytes that were read successfully fail their check.
+func (s *databaseSummary) readFile(path string, checksums []revisionChecksum) error {
+	if s.readMappedFile(path, checksums) == nil {
+		return nil
+	}
+	// bbolt reports a failed read as an invalid file, and a mapping reports it as SIGBUS. No read of a copy in memory fails.
+	*s = databaseSummary{keepsWrites: s.keepsWrites}
+	if err := s.readCopyInMemory(path, checksums); err != nil {
+		return fmt.Errorf("read database %s: %w", path, err)
+	}
+	return nil
+}
+
+func (s *databaseSummary) readCopyInMemory(path string, checksums []revisionChecksum) error {
+	original, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer original.Close()
+	descriptor, err := unix.MemfdCreate("database", unix.MFD_CLOEXEC)
+	if err != nil {
+		return os.NewSyscallError("memfd_create", err)
+	}
+	duplicate := os.NewFile(uintptr(descriptor), fmt.Sprintf("/proc/self/fd/%d", descriptor))
+	defer duplicate.Close()
+	if _, err := io.Copy(duplicate, original); err != nil {
+		return err
+	}
+	return s.readMappedFile(duplicate.Name(), checksums)
+}
+
+func (s *databaseSummary) readMappedFile(path string, checksums []revisionChecksum) (err error) {
 	defer convertPanic(&err, "malformed file")
 	// Reading the mapping of a truncated file raises SIGBUS.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: databaseLockTimeout, OpenFile: openAndReadHeader})
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: databaseLockTimeout})
 	if err != nil {
 		return err
 	}
 	defer database.Close()
 	return database.View(func(tx *bbolt.Tx) error { return s.readTransaction(tx, checksums) })
-}
-
-// openAndReadHeader is os.OpenFile, and also returns the error of reading the two meta pages, which bbolt would report as damage.
-func openAndReadHeader(path string, flags int, mode os.FileMode) (*os.File, error) {
-	file, err := os.OpenFile(path, flags, mode)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := file.ReadAt(make([]byte, 2*os.Getpagesize()), 0); err != nil && !errors.Is(err, io.EOF) {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
 }
 
 // inspectBackend is inspectDatabase for a database that etcd has open.

@@ -14,7 +14,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
@@ -115,8 +114,7 @@ func (n *node) loadStoredReplica() error {
 	case err != nil:
 		n.config.Logger.Error("store replica is damaged and will be replaced from another member", "error", err)
 		n.storedStatus = n.newStatus(stateDamaged, raftLog{})
-		_, isSystemError := errors.AsType[syscall.Errno](err)
-		n.storedStatus.IsUnreadable = isSystemError && !errors.Is(err, os.ErrNotExist)
+		n.storedStatus.IsUnreadable = isFailedRead(err)
 	case !slices.Equal(stored.memberNames, n.config.memberNames()):
 		return fmt.Errorf("data directory %s belongs to a cluster with the members %q, but %q are configured; use backup and restore to change the member names",
 			n.config.DataDirectory, stored.memberNames, n.config.memberNames())

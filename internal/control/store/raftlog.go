@@ -129,7 +129,11 @@ func writeRaftLog(replicaPath string, config Config, log raftLog) error {
 // convertPanic, when deferred, stores a panic in *err. etcd's WAL reader and
 // bbolt report malformed files and failed writes by panicking.
 func convertPanic(err *error, description string) {
-	if value := recover(); value != nil {
+	switch value := recover().(type) {
+	case nil:
+	case error:
+		*err = fmt.Errorf("%s: %w", description, value)
+	default:
 		*err = fmt.Errorf("%s: %v", description, value)
 	}
 }

@@ -31,6 +31,12 @@ func isResourceShortage(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
+// isFailedRead reports whether err comes from a system call on an existing file, which may therefore be intact.
+func isFailedRead(err error) bool {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	return isSystemError && !errors.Is(err, syscall.ENOENT)
+}
+
 // checkFiles ends the Store if check fails attemptCount times.
 func (n *node) checkFiles(etcd *etcdMember, attemptCount int, check func() error) error {
 	for attempt := 1; ; attempt++ {
