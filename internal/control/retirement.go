@@ -140,10 +140,14 @@ func (n *node) revokeRetiredNodes(ctx context.Context) error {
 			since = time.Now()
 		}
 		untrustedSince[string(der)] = since
-		if time.Since(since) >= retirementDelay {
-			revocation := &ovgatev1.Revocation{Name: untrusted.Cert.Subject.CommonName, IssuedBeforeUnix: pki.GetIssueTime(untrusted.Cert).Unix() + 1}
+		revocation := &ovgatev1.Revocation{Name: untrusted.Cert.Subject.CommonName, IssuedBeforeUnix: pki.GetIssueTime(untrusted.Cert).Unix() + 1}
+		var isComplete bool
+		n.mirror.Read(func(state *directory.State) {
+			isComplete = state.IsHostAwaited(revocation.Name) && state.HasRevocation(revocation.Name, revocation.IssuedBeforeUnix)
+		})
+		if !isComplete && time.Since(since) >= retirementDelay {
 			n.logger.Warn("revoking a node that has only a certificate of a retired CA", "name", revocation.Name, "issuer", untrusted.Cert.Issuer.CommonName)
-			mutations = append(mutations, directory.NewRemovalAdoption(revocation, n.credentials.Sign))
+			mutations = append(mutations, directory.NewRetirement(revocation, n.credentials.Sign))
 		}
 	}
 	n.retirement.untrustedSince = untrustedSince

@@ -1,9 +1,11 @@
 package controlplane
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -100,6 +102,30 @@ func TestTokenLogsInAfterARestoreFromBeforeAReplacementOfTheCA(t *testing.T) {
 	test.logIn()
 	test.RunOvgate("confirm-restore", "--force")
 	test.RunOvgate("tenant", "list")
+}
+
+func TestRestoreFromBeforeAReplacementOfTheCAAwaitsACutOffHost(t *testing.T) {
+	test := startWebTest(t)
+	rollBack, adminDirectory := test.takeUnconfirmedBackup(), test.copyClusterDirectory()
+	for _, step := range []string{"add", "activate", "retire"} {
+		test.runRotationStep(adminDirectory, step)
+	}
+	test.RunSim("fault", "partition", "host-1", "controls,gateways")
+	rollBack()
+	harness.WaitUntil(t, time.Minute, func() error {
+		log, err := os.ReadFile(test.GetNode("control-0").LogFile)
+		if err == nil && !regexp.MustCompile(`revoking a node .*host-1`).Match(log) {
+			return errors.New("the certificate of host-1 from the backup is not revoked")
+		}
+		return err
+	})
+	test.logIn()
+	test.RunOvgate("confirm-restore", "--force")
+	const refusal = "have not reported their VMs since: host-1;"
+	test.requireRefusal(refusal, "overlay", "create", "new", "--tenant=demo", "--cidr=10.8.0.0/24")
+	test.RunSim("fault", "heal")
+	test.waitForStatus(refusal, false)
+	test.RunOvgate("overlay", "create", "new", "--tenant=demo", "--cidr=10.8.0.0/24")
 }
 
 func TestRenewedGatewayKeepsItsSessionsWithoutTheControlPlane(t *testing.T) {

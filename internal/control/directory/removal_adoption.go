@@ -59,3 +59,20 @@ func NewRemovalAdoption(revocation *ovgatev1.Revocation, sign SignFunc) Mutation
 		return err
 	}
 }
+
+// NewRetirement is NewRemovalAdoption for a certificate of a retired CA. After a restore, a host's record may predate its
+// renewal, and only that record makes allocations wait for the host's VMs. So it stays until AwaitsHostReports has ended.
+func NewRetirement(revocation *ovgatev1.Revocation, sign SignFunc) Mutation {
+	return func(transaction *Transaction) error {
+		if !transaction.IsHostAwaited(revocation.Name) {
+			return NewRemovalAdoption(revocation, sign)(transaction)
+		}
+		transaction.SetRevocation(revocation.Name, revocation.IssuedBeforeUnix, false)
+		return nil
+	}
+}
+
+// IsHostAwaited reports whether name is that of a host while AwaitsHostReports holds.
+func (state *State) IsHostAwaited(name string) bool {
+	return state.AwaitsHostReports() && state.Hosts[name] != nil
+}
