@@ -791,8 +791,10 @@ type History struct {
 	SinceUnixUs int64 `protobuf:"varint,2,opt,name=since_unix_us,json=sinceUnixUs,proto3" json:"since_unix_us,omitempty"`
 	// The start of the last term after which the hosts must confirm their reports, or 0.
 	ReportsSinceUnixUs int64 `protobuf:"varint,3,opt,name=reports_since_unix_us,json=reportsSinceUnixUs,proto3" json:"reports_since_unix_us,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Random from the store's first term, or 0 if version 0.2.0 began that. It is part of the server names of the tenants of 19bcf43.
+	TenantTagSalt uint64 `protobuf:"fixed64,520,opt,name=tenant_tag_salt,json=tenantTagSalt,proto3" json:"tenant_tag_salt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
@@ -842,6 +844,13 @@ func (x *History) GetSinceUnixUs() int64 {
 func (x *History) GetReportsSinceUnixUs() int64 {
 	if x != nil {
 		return x.ReportsSinceUnixUs
+	}
+	return 0
+}
+
+func (x *History) GetTenantTagSalt() uint64 {
+	if x != nil {
+		return x.TenantTagSalt
 	}
 	return 0
 }
@@ -1141,11 +1150,12 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"stopped_on\x18\t \x01(\tR\tstoppedOn\x12%\n" +
 	"\x0einventory_host\x18\f \x01(\tR\rinventoryHost\x12(\n" +
 	"\x10departed_unix_ms\x18\x0f \x01(\x03R\x0edepartedUnixMsJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\x87\x01\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xb0\x01\n" +
 	"\aHistory\x12%\n" +
 	"\x05terms\x18\x01 \x03(\v2\x0f.ovgate.v1.TermR\x05terms\x12\"\n" +
 	"\rsince_unix_us\x18\x02 \x01(\x03R\vsinceUnixUs\x121\n" +
-	"\x15reports_since_unix_us\x18\x03 \x01(\x03R\x12reportsSinceUnixUs\"\x91\x01\n" +
+	"\x15reports_since_unix_us\x18\x03 \x01(\x03R\x12reportsSinceUnixUs\x12'\n" +
+	"\x0ftenant_tag_salt\x18\x88\x04 \x01(\x06R\rtenantTagSalt\"\x91\x01\n" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x0fstarted_unix_us\x18\x02 \x01(\x03R\rstartedUnixUs\x12!\n" +

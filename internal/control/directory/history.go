@@ -73,7 +73,9 @@ func (state *State) ContainsPositions(positions []*ovgatev1.StorePosition) bool 
 // BeginTerm ends the current term. With needsHostReports, every host will confirm its reports. It makes one write.
 func (transaction *Transaction) BeginTerm(now time.Time, needsHostReports bool) {
 	history := &ovgatev1.History{}
-	proto.Merge(history, transaction.getHistory())
+	if proto.Merge(history, transaction.getHistory()); len(history.Terms) == 0 {
+		history.TenantTagSalt = rand.Uint64()
+	}
 	version := transaction.GetEntry(VersionKey)
 	term := &ovgatev1.Term{Id: rand.Uint64(), StartedUnixUs: now.UnixMicro()}
 	if count := len(history.Terms); count > 0 {

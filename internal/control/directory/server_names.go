@@ -3,6 +3,7 @@ package directory
 import (
 	"encoding/base32"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -34,7 +35,12 @@ func IsServerLabel(label string) bool { return serverLabelPattern.MatchString(la
 
 // formatServerName fails for a service whose name is no part of a host name.
 func (state *State) formatServerName(service *ovgatev1.Service, zone string) (string, error) {
-	digest := computeDigest(publicationFeedKey, state.GetTenantID(service.Tenant))
+	seed := state.GetTenantID(service.Tenant)
+	// The ID of a tenant of 19bcf43 follows from its name, so a backup of that version can have another tenant with that ID.
+	if salt := state.getHistory().GetTenantTagSalt(); salt != 0 && seed == getTenantID(&ovgatev1.Tenant{Name: service.Tenant}) {
+		seed += strconv.FormatUint(salt, 16)
+	}
+	digest := computeDigest(publicationFeedKey, seed)
 	label := strings.ToLower(service.Name + "-" + base32.StdEncoding.EncodeToString(digest[:])[:tenantTagLength])
 	var problem string
 	switch {

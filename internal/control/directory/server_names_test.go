@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -56,6 +57,32 @@ func TestServerNameDoesNotPassToAnotherTenant(t *testing.T) {
 	}
 	if createAndPublish(t, newTenantTransaction(t, "10.0.0.0/24"), "web", terminating, success).DnsName == name {
 		t.Errorf("another tenant's service is named %s too", name)
+	}
+}
+
+func TestTenantsOf19bcf43WithOneNameGetDifferentServerNames(t *testing.T) {
+	// publishInNewTerm takes nil for a store that no later version has written.
+	publishInNewTerm := func(history *ovgatev1.History) (string, *ovgatev1.History) {
+		transaction := newTenantTransaction(t, "10.0.0.0/24")
+		transaction.setRecord(tenantKey+"red", &ovgatev1.Record{Body: &ovgatev1.Record_Tenant{Tenant: &ovgatev1.Tenant{Name: "red"}}})
+		if history != nil {
+			transaction.setRecord(historyKey, &ovgatev1.Record{Body: &ovgatev1.Record_History{History: history}})
+		}
+		requireCode(t, "restore", transaction.RecordRestore(time.Now()), success)
+		_, err := transaction.UpdateTenant(&ovgatev1.UpdateTenantRequest{Name: "red"}) // It stores the ID.
+		requireCode(t, "update tenant", err, success)
+		return createAndPublish(t, transaction, "web", terminating, success).DnsName, transaction.getHistory()
+	}
+	name, history := publishInNewTerm(nil)
+	if other, _ := publishInNewTerm(nil); other == name {
+		t.Errorf("the tenant of a backup of 19bcf43 gets %s too", name)
+	}
+	if restored, _ := publishInNewTerm(history); restored != name {
+		t.Errorf("after the restore of a later backup the name is %s, expected %s", restored, name)
+	}
+	const releasedName = "web-vsz2latfmrqp.example.com"
+	if upgraded, _ := publishInNewTerm(&ovgatev1.History{Terms: []*ovgatev1.Term{{Id: 1}}}); upgraded != releasedName {
+		t.Errorf("in a store of version 0.2.0 the name is %s, expected %s", upgraded, releasedName)
 	}
 }
 
