@@ -100,9 +100,9 @@ func newConnection(session *Conn, socket net.Conn, tlsConfig *tls.Config, state 
 	return c
 }
 
-// runHandshake closes the socket if it fails.
-func (c *connection) runHandshake(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout+c.session.monitor.getLag())
+// runHandshake adds extension to its timeout, and closes the socket if it fails.
+func (c *connection) runHandshake(ctx context.Context, extension time.Duration) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout+extension+c.session.monitor.getLag())
 	defer cancel()
 	if socket, ok := c.transport.Conn.(tcpOptions); ok {
 		// The death of this process must look like a reset. TCP keepalive would send one after an outage.

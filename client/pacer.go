@@ -12,6 +12,10 @@ const (
 	// An answer's latency counts up to maxLatency, and decays to zero within latencyDecayFactor times its value.
 	maxLatency         = 4 * time.Second
 	latencyDecayFactor = 4
+	// A poll's answer counts up to maxPollLatency for its own gateway. It separates the polls by at most maxPollInterval,
+	// at which a silent client sends less than an idle one.
+	maxPollLatency  = 128 * time.Second
+	maxPollInterval = 2 * maxLatency
 	// The last answer's latency also counts for latencyLifetime plus its value, which spans a TLS handshake and the silence before a retry.
 	latencyLifetime = 2 * silenceThreshold
 	// From a timeout of congestionTimeout on, the network counts as congested.
@@ -54,9 +58,9 @@ type pacer struct {
 type latencySample struct{ latency, startedAt, answeredAt time.Duration }
 
 // update ignores an older request. A queue delays later requests too. A node that was frozen or starting answers the newest promptly.
-func (sample *latencySample) update(latency, now time.Duration) {
+func (sample *latencySample) update(latency, limit, now time.Duration) {
 	if startedAt := now - latency; startedAt >= sample.startedAt {
-		*sample = latencySample{min(latency, maxLatency), startedAt, now}
+		*sample = latencySample{min(latency, limit), startedAt, now}
 	}
 }
 
@@ -72,15 +76,20 @@ func (sample latencySample) getTimeout(now time.Duration) time.Duration {
 
 // recordLatency takes the time that an answer from endpoint or a TCP handshake with it has needed.
 func (pacer *pacer) recordLatency(endpoint string, latency time.Duration) {
+	pacer.recordLatencyWithLimit(endpoint, latency, maxLatency)
+}
+
+// recordLatencyWithLimit counts latency up to limit for endpoint, and up to maxLatency for the other nodes.
+func (pacer *pacer) recordLatencyWithLimit(endpoint string, latency, limit time.Duration) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
 	now := readClock()
-	pacer.newestSample.update(latency, now)
+	pacer.newestSample.update(latency, maxLatency, now)
 	sample, isKnown := pacer.samples[endpoint]
 	if !isKnown {
-		maps.DeleteFunc(pacer.samples, func(_ string, other latencySample) bool { return now-other.answeredAt >= latencyDecayFactor*maxLatency })
+		maps.DeleteFunc(pacer.samples, func(_ string, other latencySample) bool { return now-other.answeredAt >= latencyDecayFactor*max(other.latency, maxLatency) })
 	}
-	sample.update(latency, now)
+	sample.update(latency, limit, now)
 	pacer.samples[endpoint] = sample
 }
 
@@ -102,7 +111,7 @@ func (pacer *pacer) recordHandshake(endpoint string, socket net.Conn, duration t
 func (pacer *pacer) recordSlowHandshake(roundTrip time.Duration) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	pacer.newestSample.update(roundTrip, readClock())
+	pacer.newestSample.update(roundTrip, maxLatency, readClock())
 	for _, budget := range pacer.budgets {
 		budget.polledAt = 0
 	}
@@ -148,10 +157,14 @@ func (pacer *pacer) getLastTimeout() time.Duration {
 // getGatewayTimeout is at least getTimeout. It applies to the silent gateway at endpoint, whose own link may be
 // the only one with a queue, and delays no reset.
 func (pacer *pacer) getGatewayTimeout(endpoint string) time.Duration {
+	return max(pacer.getTimeout(), min(pacer.getEndpointTimeout(endpoint), maxPollInterval))
+}
+
+// getEndpointTimeout follows only the answers from endpoint, and may exceed maxPollInterval.
+func (pacer *pacer) getEndpointTimeout(endpoint string) time.Duration {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	now := readClock()
-	return max(pacer.newestSample.getTimeout(now), pacer.samples[endpoint].getTimeout(now))
+	return pacer.samples[endpoint].getTimeout(readClock())
 }
 
 // recordAnswer takes the answer to a query that started at startedAt. A slow one over TCP may be the result of
@@ -159,16 +172,21 @@ func (pacer *pacer) getGatewayTimeout(endpoint string) time.Duration {
 func (pacer *pacer) recordAnswer(query query, startedAt time.Duration) {
 	now := readClock()
 	if query.transport == transportDatagram {
-		pacer.recordLatency(query.endpoint, now-startedAt)
-	} else if now-startedAt >= queryTimeout {
-		return
+		pacer.recordDatagramAnswer(query.endpoint, now-startedAt, maxLatency)
+	} else if now-startedAt < queryTimeout {
+		pacer.mutex.Lock()
+		defer pacer.mutex.Unlock()
+		pacer.passesDatagrams.Store(pacer.datagramAnsweredAt != 0 && now-pacer.datagramAnsweredAt < attemptTimeout)
 	}
+}
+
+// recordDatagramAnswer takes the arguments of recordLatencyWithLimit.
+func (pacer *pacer) recordDatagramAnswer(endpoint string, latency, limit time.Duration) {
+	pacer.recordLatencyWithLimit(endpoint, latency, limit)
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	if query.transport == transportDatagram {
-		pacer.datagramAnsweredAt = now
-	}
-	pacer.passesDatagrams.Store(pacer.datagramAnsweredAt != 0 && now-pacer.datagramAnsweredAt < attemptTimeout)
+	pacer.datagramAnsweredAt = readClock()
+	pacer.passesDatagrams.Store(true)
 }
 
 // resetNetwork discards what is known of the previous network.

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"time"
 )
 
 const maxProxyResponseSize = 64 << 10
@@ -45,7 +46,12 @@ func (options Options) getProxy(address string) (*url.URL, error) {
 
 // dialServer returns a connection on which the TLS handshake may start. waitForHandshakeTurn may be nil.
 func (options Options) dialServer(ctx context.Context, address string, waitForHandshakeTurn turnFunction) (net.Conn, error) {
-	dialCtx, cancel := context.WithTimeout(ctx, attemptTimeout+options.pacer.getLag())
+	return options.dialServerWithExtension(ctx, address, 0, waitForHandshakeTurn)
+}
+
+// dialServerWithExtension adds extension to the timeout.
+func (options Options) dialServerWithExtension(ctx context.Context, address string, extension time.Duration, waitForHandshakeTurn turnFunction) (net.Conn, error) {
+	dialCtx, cancel := context.WithTimeout(ctx, attemptTimeout+extension+options.pacer.getLag())
 	defer cancel()
 	start := readClock()
 	socket, err := options.dialTCP(dialCtx, address)

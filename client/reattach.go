@@ -198,7 +198,9 @@ func (conn *Conn) connectHolder(ctx context.Context, gateway *holder, waitForHan
 	client.dials.attemptCount.Add(1)
 	defer client.dials.attemptCount.Add(-1)
 	client.dials.waitForTurn(ctx, &dialState{})
-	socket, gateway, err := conn.dialHolder(ctx, gateway, waitForHandshakeTurn)
+	// Late answers extend the attempt, since the next one would be as slow.
+	extension, dialedAt := min(conn.monitor.getEndpointTimeout(gateway.endpoint), 2*maxLatency), readClock()
+	socket, gateway, err := conn.dialHolder(ctx, gateway, extension, waitForHandshakeTurn)
 	if err != nil {
 		return nil, err
 	}
@@ -209,7 +211,9 @@ func (conn *Conn) connectHolder(ctx context.Context, gateway *holder, waitForHan
 	config.ServerName = admission.FormatServerName(conn.admissionHint, frame.FormatAttachName(config.ServerName))
 	config.VerifyConnection = func(state tls.ConnectionState) error { return conn.verifyHolder(ctx, gateway, state) }
 	c := newConnection(conn, socket, config, stateAttaching)
-	if err = c.runHandshake(ctx); err != nil {
+	// The attempts of many clients lengthen a queue while they run. A dial beyond its timeout is that of a stopped process.
+	extension = max(extension, 2*min(readClock()-dialedAt, attemptTimeout+extension))
+	if err = c.runHandshake(ctx, extension); err != nil {
 		return nil, err
 	}
 	c.peer = &holder{name: c.getPeerName(), incarnation: gateway.incarnation, endpoint: gateway.endpoint, term: gateway.term, isFailover: gateway.isFailover, lostHolder: gateway.lostHolder}

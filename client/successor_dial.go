@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"time"
 )
 
 // maxSuccessorCount is the number of a lost holder's witnesses to which one attempt may connect.
@@ -14,10 +15,10 @@ const maxSuccessorCount = 3
 // in a zone's loss, so the next ones are tried as well, and reached is the first that connects.
 //
 // Only TCP is hedged. A slow TLS handshake means that the successors are busy, and further ones would add to that.
-func (conn *Conn) dialHolder(ctx context.Context, gateway *holder, waitForHandshakeTurn turnFunction) (socket net.Conn, reached *holder, err error) {
+func (conn *Conn) dialHolder(ctx context.Context, gateway *holder, extension time.Duration, waitForHandshakeTurn turnFunction) (socket net.Conn, reached *holder, err error) {
 	options, endpoints := conn.client.options, conn.listSuccessorEndpoints(gateway)
 	if len(endpoints) < 2 {
-		socket, err = options.dialServer(ctx, gateway.endpoint, waitForHandshakeTurn)
+		socket, err = options.dialServerWithExtension(ctx, gateway.endpoint, extension, waitForHandshakeTurn)
 		return socket, gateway, err
 	}
 	socket, index, err := (&hedge[net.Conn]{
