@@ -24,6 +24,9 @@ const (
 	minQueueDelay = 100 * time.Millisecond
 	// A longer route looks like a queue, so the base follows the answers by 1/baseDelayDivisor in each lossWindow.
 	baseDelayDivisor = 512
+	// A delay is the route's, and becomes the base at once, if no probe is lost for saturationTime while it varies by
+	// at most 1/levelDelayDivisor. A queue that causes loss later must grow for that, and so exceeds the new base.
+	levelDelayDivisor = 16
 	// saturationTime spans the gaps in the answers of a saturated link.
 	saturationTime = 3 * time.Second
 	// saturationMemory outlasts the clients' recovery on the slowest of several saturated links.
@@ -47,6 +50,8 @@ type Prober struct {
 	isLossShared, hasSaturatedPeer bool
 	// lowestDelay is that of the answers since delayWindowStart, or 0. baseDelay is 0 before the first.
 	delayWindowStart, lowestDelay, baseDelay time.Duration
+	// levelDelay is the delay that the answers have had since levelSince, without a loss. It is 0 after a loss.
+	levelDelay, levelSince time.Duration
 	// saturatedAt is 0, or the end of the last lossWindow that showed a queue.
 	saturatedAt time.Duration
 }
@@ -67,7 +72,7 @@ func (prober *Prober) StartRound(now time.Duration) int {
 			break
 		}
 		if prober.reviewedCount++; !sent.isAnswered {
-			prober.burstUntil = now + burstTime
+			prober.burstUntil, prober.levelDelay = now+burstTime, 0
 		}
 	}
 	for prober.reviewedCount > 0 && now-prober.probes[0].sentAt >= maxProbeAge {
@@ -89,6 +94,11 @@ func (prober *Prober) reviewDelay(now time.Duration) {
 	}
 	if delay := prober.lowestDelay; delay != 0 {
 		base := min(cmp.Or(prober.baseDelay, delay), delay)
+		if (delay - prober.levelDelay).Abs() > delay/levelDelayDivisor {
+			prober.levelDelay, prober.levelSince = delay, prober.delayWindowStart
+		} else if delay-base >= minQueueDelay && delay+minQueueDelay < probeTimeout && now-prober.levelSince >= saturationTime {
+			base = delay
+		}
 		if prober.baseDelay = base + (delay-base)/baseDelayDivisor; delay-base >= minQueueDelay {
 			prober.saturatedAt = now
 		}

@@ -74,6 +74,40 @@ func TestOnlySaturatedLinkIsDegraded(t *testing.T) {
 	}
 }
 
+func TestLongerRouteExcusesNoRandomLoss(t *testing.T) {
+	for _, step := range []time.Duration{110 * time.Millisecond, 140 * time.Millisecond, 350 * time.Millisecond} {
+		probeCount := 0
+		isDegraded, _ := simulateQueues(3, func(index int, now time.Duration) time.Duration {
+			if index == 0 && now >= 15*time.Second && now < 25*time.Second {
+				if probeCount++; probeCount%4 == 0 {
+					return time.Hour
+				}
+			}
+			if now < 10*time.Second {
+				return time.Millisecond
+			}
+			return step + now%(7*time.Millisecond)
+		})
+		if expected := []bool{true, false, false}; !slices.Equal(isDegraded, expected) {
+			t.Errorf("after a step of %v, isDegraded is %v, expected %v", step, isDegraded, expected)
+		}
+	}
+}
+
+func TestLevelQueueThatGrowsAgainIsNoLongerRoute(t *testing.T) {
+	for _, level := range []time.Duration{200 * time.Millisecond, 390 * time.Millisecond, 480 * time.Millisecond} {
+		isDegraded, _ := simulateQueues(4, func(index int, now time.Duration) time.Duration {
+			if index == 0 && now >= 25*time.Second {
+				return 520 * time.Millisecond
+			}
+			return min(getQueueDelay(now, 30*time.Second), level)
+		})
+		if slices.Contains(isDegraded, true) {
+			t.Errorf("with a queue of %v, isDegraded is %v, expected no degraded gateway", level, isDegraded)
+		}
+	}
+}
+
 func TestEarlierSaturationExcusesNoRandomLoss(t *testing.T) {
 	var gateway testGateway
 	input := Input{Sample: Sample{UnderlayLossPercent: 36, WasRecentlySaturated: true}, Peers: newPeers(3, Sample{WasRecentlySaturated: true})}
