@@ -118,7 +118,7 @@ func (monitor *healthMonitor) checkHealth() {
 	input := health.Input{ArrivalCount: monitor.counts.Arrivals.Load()}
 	monitor.measureClients(&input)
 	monitor.measureTraffic(&input)
-	input.Peers = monitor.listPeerHealth()
+	input.Peers, input.UnheardPeerCount = monitor.listPeerHealth()
 	monitor.measureUnderlay(&input)
 	status := monitor.detector.Update(input, monitor.getTime())
 	monitor.mesh.SetLinkHealth(&ovgatev1.LinkHealth{
@@ -198,10 +198,13 @@ func (inc *incarnation) listHeardPeers(role ovgatev1.Role) []*mesh.Peer {
 }
 
 // listPeerHealth returns one incarnation of each other node, since those of a node share its link.
-func (inc *incarnation) listPeerHealth() (peers []health.Peer) {
+func (inc *incarnation) listPeerHealth() (peers []health.Peer, unheardCount int) {
 	isListed := map[string]bool{inc.registration.Name: true}
 	for _, gateway := range inc.mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY) {
 		stated := inc.mesh.GetLinkHealth(gateway, maxPeerHealthAge)
+		if stated == nil && !isListed[gateway.Name] && !inc.mesh.IsHeard(gateway) {
+			unheardCount++
+		}
 		if stated == nil || stated.Draining || isListed[gateway.Name] {
 			continue
 		}
@@ -211,7 +214,7 @@ func (inc *incarnation) listPeerHealth() (peers []health.Peer) {
 			IsListenerUnreached: stated.ListenerUnreached, Traffic: int(stated.Traffic), WasRecentlySaturated: stated.RecentlySaturated,
 		}})
 	}
-	return peers
+	return peers, unheardCount
 }
 
 func (inc *incarnation) applyStatus(status health.Status, input health.Input) {

@@ -89,6 +89,8 @@ type Input struct {
 	// ArrivalCount rises with each session that arrives from another gateway.
 	ArrivalCount uint64
 	Peers        []Peer
+	// UnheardPeerCount is the number of other gateway processes that have no verdict, and are not heard.
+	UnheardPeerCount int
 }
 
 // Status is a Detector's decision.
@@ -157,7 +159,10 @@ func (detector *Detector) Update(input Input, now time.Duration) Status {
 	if isTenantLoad {
 		symptom = ""
 	}
-	isLasting, isAlone := detector.symptomCount.addSample(symptom != ""), detector.aloneCount.addSample(len(healthy) == 0)
+	if detector.reason != "" && input.remainsWorse(healthy) {
+		symptom = detector.reason
+	}
+	isLasting, isAlone := detector.symptomCount.addSample(symptom != ""), detector.aloneCount.addSample(len(healthy)+input.UnheardPeerCount == 0)
 	switch {
 	case isLasting && detector.reason == "":
 		detector.startHold(symptom, now)
@@ -209,6 +214,18 @@ func findSymptom(input Input) Reason {
 		return ReasonClientLoss
 	}
 	return ""
+}
+
+// remainsWorse reports whether a degraded gateway still has a fault. The rules that excuse loss do not apply: they
+// protect the successors from its sessions, and a recovery would only attract new ones. A link that delivers no heartbeat allows no comparison.
+func (input *Input) remainsWorse(healthy []Peer) bool {
+	count := input.UnheardPeerCount
+	for _, peer := range healthy {
+		if isLossier(input.UnderlayLossPercent, peer.UnderlayLossPercent) {
+			count++
+		}
+	}
+	return 2*count > len(healthy)+input.UnheardPeerCount
 }
 
 func isLossier(percent, peerPercent int) bool {

@@ -132,6 +132,23 @@ func TestArrivalsFromADrainExcuseNothing(t *testing.T) {
 	}
 }
 
+func TestDegradationOutlastsEachExcuseForItsFault(t *testing.T) {
+	for name, input := range map[string]Input{
+		"unheard peers":     {Sample: lossySample, UnheardPeerCount: 3},
+		"saturated peers":   {Sample: lossySample, IsSaturated: true, Peers: newPeers(3, Sample{WasRecentlySaturated: true})},
+		"one tenant's load": {Sample: Sample{UnderlayLossPercent: 36, Traffic: 1 << 30}, TenantTraffic: 1 << 30, Peers: healthyInput.Peers},
+	} {
+		var gateway testGateway
+		gateway.runFor(5*time.Second, lossyInput)
+		if status := gateway.runFor(time.Hour, input); status.Reason == "" {
+			t.Errorf("%s: the degradation has ended before the fault", name)
+		}
+		if status := gateway.runFor(minHoldTime, Input{Sample: lossySample, Peers: newPeers(3, lossySample)}); status.Reason != "" {
+			t.Errorf("%s: the reason is %q while all peers have the same loss, expected none", name, status.Reason)
+		}
+	}
+}
+
 func TestLastGatewayIsNotDegraded(t *testing.T) {
 	var gateway testGateway
 	gateway.runFor(5*time.Second, lossyInput)
