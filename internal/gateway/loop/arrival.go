@@ -80,7 +80,8 @@ func (all *transfers) importSession(holder model.IncarnationID, key transfer.Key
 		return nil, err
 	}
 	err = s.machine.Import(snapshot.Streams, snapshot.Guest, shift, s.client, s, loop.config.Limits.GetAccount(request.Tenant))
-	if errors.Is(err, session.ErrNoMemory) && request.IsInherited {
+	// A refused transfer leaves the session with its holder. A failover has none.
+	if errors.Is(err, session.ErrNoMemory) && (request.IsInherited || holder == 0 && s.machine.CanExceedAccount()) {
 		s.machine.ExceedAccount()
 	} else if err != nil {
 		return nil, err

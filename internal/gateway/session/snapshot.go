@@ -101,6 +101,13 @@ func (s *Session) Import(snapshot *ovgatev1.StreamsSnapshot, guest *ovgatev1.Con
 // ExceedAccount turns an Import that has returned ErrNoMemory into a success.
 func (s *Session) ExceedAccount() { s.account.addReservation(s.countReservedBytes()) }
 
+// CanExceedAccount reports whether the gateway's budget covers a session whose Import has returned ErrNoMemory.
+// It leaves 1/16 of the budget to the tenants that are within their share.
+func (s *Session) CanExceedAccount() bool {
+	limits := s.account.limits
+	return limits.reserved.Load()+int64(s.countReservedBytes()) <= limits.GrowthBudget-limits.GrowthBudget/16
+}
+
 // importPublished may exceed the account: the session's memory is in use on this machine already, and it has no other successor.
 func (s *Session) importPublished(snapshot *ovgatev1.PublishedSnapshot) error {
 	if size := max(snapshot.InputReservation, snapshot.WindowReservation); size > maxSocketReservation {
