@@ -40,7 +40,7 @@ The same two checks meet a file system snapshot, which keeps inode and ctime. On
 
 After SIGKILL of the agent, with the holder dead too, the bytes that the holder had acknowledged and the client lacks exist nowhere: the guest has discarded them, and both processes' memory is gone. No protocol can recover them, unless the record is outside the process before each segment is forwarded. A shared mapping could do that. It needs a crash-consistent layout for up to 512 MiB on the packet path, and was not tried. The session ends with `gateway_lost`.
 
-A destination whose agent was down during the migration fetches nothing, because it cannot tell whether its predecessor has delivered packets.
+A destination whose agent was killed during the migration fetches nothing, because it cannot tell whether its predecessor has delivered packets. After an orderly exit [it can](bugs/events-during-a-fetch-drop-replay-records.md).
 
 ## Cost
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +26,8 @@ migrations through --api-socket. Sessions wait while the agent restarts.`,
 			"    --controls 192.0.2.11:7444,192.0.2.12:7444,192.0.2.13:7444",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			agent, err := host.Start(command.Context(), config, host.Options{})
+			// Close lets the agent finish a fetch of replay records, which the end of its context would not.
+			agent, err := host.Start(context.WithoutCancel(command.Context()), config, host.Options{})
 			if err != nil {
 				return err
 			}

@@ -248,6 +248,7 @@ func (agent *Agent) joinMesh(credentials *pki.Credentials, socket *tunnel.Socket
 func (agent *Agent) Close() error { return agent.close() }
 
 func (agent *Agent) shutDown() (err error) {
+	agent.waitForReplayFetches()
 	var attachments []*datapath.Attachment
 	agent.eventMutex.Lock()
 	agent.isClosed = true

@@ -30,8 +30,16 @@ type guestOrigin struct {
 type finalRecords struct {
 	epoch                model.Epoch
 	process, destination string
-	encode               func() []byte
-	expiresAt            time.Time
+	// encode is called once isIncomplete reports false, or at the agent's exit.
+	encode func() []byte
+	// attached is nil for the records of an earlier agent.
+	attached  *datapath.Attachment
+	expiresAt time.Time
+}
+
+// isIncomplete reports whether the guest was disconnected during a fetch that has not ended yet.
+func (final *finalRecords) isIncomplete() bool {
+	return final.attached != nil && final.attached.IsAwaitingReplays()
 }
 
 // isContinuedBy reports whether the guest of origin has not migrated away and back since the records.
@@ -85,21 +93,37 @@ func (all *finalReplays) listRecords() map[model.VMID]*finalRecords {
 func (agent *Agent) keepFinalReplays(attached *datapath.Attachment, destination string) {
 	if hasReplays, _ := attached.DescribeReplays(); hasReplays {
 		agent.finalReplays.replaceRecords(attached.VM().ID,
-			&finalRecords{epoch: attached.Epoch(), process: attached.GetProcess(), destination: destination, encode: attached.CaptureReplays()})
+			&finalRecords{epoch: attached.Epoch(), process: attached.GetProcess(), destination: destination, encode: attached.CaptureReplays(), attached: attached})
 	}
 }
 
 // connectGuest is datapath.Plane.Connect with the guest's final records. It requires eventMutex.
 func (agent *Agent) connectGuest(vm VM, port Port, origin guestOrigin, apply func(now time.Time) error) (*datapath.Attachment, error) {
 	final := agent.finalReplays.replaceRecords(vm.ID, nil)
-	if final != nil && final.isContinuedBy(origin) {
+	addReplays := func(attached *datapath.Attachment) { agent.fetchReplays(attached, origin.source) }
+	switch {
+	case final == nil || !final.isContinuedBy(origin):
+	case final.isIncomplete():
+		origin.AwaitsReplays = true
+		addReplays = func(attached *datapath.Attachment) {
+			for final.isIncomplete() {
+				time.Sleep(replayPollInterval) // The fetch ends with the agent.
+			}
+			attached.AddFinalReplays(final.encode())
+		}
+	default:
 		origin.FinalReplays = final.encode()
 	}
 	attached, err := agent.plane.Connect(vm, port, origin.GuestState, apply)
 	if err != nil {
 		agent.finalReplays.replaceRecords(vm.ID, final) // The guest has received no packet.
 	} else if origin.AwaitsReplays {
-		agent.goroutines.Go(func() { agent.fetchReplays(attached, origin.source) })
+		agent.replayFetches.waitCount.Add(1)
+		agent.goroutines.Go(func() {
+			defer agent.replayFetches.waitCount.Add(-1)
+			defer attached.EndReplayWait()
+			addReplays(attached)
+		})
 	}
 	return attached, err
 }
@@ -128,6 +152,11 @@ func (agent *Agent) saveFinalReplays() {
 	for id, final := range agent.finalReplays.listRecords() {
 		vms = append(vms, &ovgatev1.FinalReplays{VmId: id[:], Epoch: uint64(final.epoch), Process: final.process, Destination: final.destination, Records: final.encode()})
 	}
+	if agent.followers != nil {
+		for id, process := range agent.followers.ListUnconnected() {
+			vms = append(vms, &ovgatev1.FinalReplays{VmId: id[:], Process: process, IsUnconnected: true})
+		}
+	}
 	if len(vms) == 0 {
 		return
 	}
@@ -142,7 +171,11 @@ func (agent *Agent) loadFinalReplays() {
 		agent.logger.Warn("continuing without the saved replay records", "error", err)
 	}
 	for _, vm := range vms {
-		if id, err := model.DecodeVMID(vm.VmId); err == nil {
+		switch id, err := model.DecodeVMID(vm.VmId); {
+		case err != nil:
+		case vm.IsUnconnected:
+			agent.followers.MarkUnconnected(id, vm.Process)
+		default:
 			agent.finalReplays.replaceRecords(id,
 				&finalRecords{epoch: model.Epoch(vm.Epoch), process: vm.Process, destination: vm.Destination, encode: func() []byte { return vm.Records }})
 		}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -22,6 +23,8 @@ const (
 	replayBurstSize = wire.MaxFailoverAnswerCount * wire.MaxFailoverDataSize
 	// replayRequestInterval separates the requests while the last part of a burst is missing.
 	replayRequestInterval = 100 * time.Millisecond
+	// replayPollInterval separates the checks for the end of a fetch.
+	replayPollInterval = 10 * time.Millisecond
 	// replayFetchTimeout limits the time without a new byte.
 	replayFetchTimeout = 10 * time.Second
 	// maxFetchedSize exceeds the replay budget of a VM, with the records' other fields.
@@ -39,7 +42,11 @@ type replayFetches struct {
 	ctx     context.Context
 	mutex   sync.Mutex
 	pending map[replayFetchKey]*replayFetch
+	// waitCount is the number of attachments that await records, from a source or from a local fetch.
+	waitCount atomic.Int64
 }
+
+func (all *replayFetches) isActive() bool { return all.waitCount.Load() > 0 }
 
 // setFetch takes nil at the fetch's end.
 func (all *replayFetches) setFetch(key replayFetchKey, fetch *replayFetch) {
@@ -89,9 +96,9 @@ func (fetch *replayFetch) takeBytes(data []byte) (appended []byte, offset uint32
 	return data, fetch.offset, isComplete
 }
 
-// fetchReplays gives attached the final records of source, each as soon as it is complete.
+// fetchReplays gives attached the final records of source, each as soon as it is complete. It continues after
+// the guest's disconnection, because the guest's next attachment gets those records only from this one.
 func (agent *Agent) fetchReplays(attached *datapath.Attachment, source model.Host) {
-	defer attached.EndReplayWait()
 	all, key := &agent.replayFetches, replayFetchKey{source.Name, rand.Uint64()}
 	fetch := &replayFetch{burstEnded: wait.NewSignal(), parts: map[uint32]*ovgatev1.ReplayPart{}}
 	all.setFetch(key, fetch)
@@ -102,7 +109,7 @@ func (agent *Agent) fetchReplays(attached *datapath.Attachment, source model.Hos
 		agent.mesh.SendTo(source.Endpoint, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_ReplayRequest{ReplayRequest: request}})
 	}
 	var pending []byte
-	for progressAt := time.Now(); time.Since(progressAt) < replayFetchTimeout && agent.plane.GetAttachment(id) == attached; {
+	for progressAt := time.Now(); time.Since(progressAt) < replayFetchTimeout; {
 		if sendRequest(); !fetch.burstEnded.WaitUntil(all.ctx, time.Now().Add(replayRequestInterval)) {
 			return
 		}
@@ -116,6 +123,13 @@ func (agent *Agent) fetchReplays(attached *datapath.Attachment, source model.Hos
 			}
 			return
 		}
+	}
+}
+
+// waitForReplayFetches precedes an orderly exit, and leaves the guests connected. No later agent could continue a fetch.
+func (agent *Agent) waitForReplayFetches() {
+	for deadline := time.Now().Add(replayFetchTimeout); agent.replayFetches.isActive() && time.Now().Before(deadline); {
+		time.Sleep(replayPollInterval)
 	}
 }
 
@@ -158,6 +172,9 @@ func (agent *Agent) answerReplayRequest(destination *mesh.Peer, id model.VMID, r
 	}
 	var records []byte
 	if final != nil {
+		if final.isIncomplete() {
+			return // The destination repeats its request.
+		}
 		records = final.encode()
 	}
 	if int(request.Offset) >= len(records) {

@@ -15,11 +15,11 @@ import (
 	"github.com/ovgate/ovgate/test/harness"
 )
 
-// stopAgent returns once the agent of host-0 has exited on signal.
-func (fleet failoverFleet) stopAgent(signal syscall.Signal) {
-	requireSuccess(fleet.t, syscall.Kill(fleet.GetNode("host-0").PID, signal))
+// stopAgent returns once the agent of host has exited on signal.
+func (fleet failoverFleet) stopAgent(host string, signal syscall.Signal) {
+	requireSuccess(fleet.t, syscall.Kill(fleet.GetNode(host).PID, signal))
 	harness.WaitUntil(fleet.t, harness.IOTimeout, func() error {
-		if pid := fleet.GetNode("host-0").PID; pid != 0 {
+		if pid := fleet.GetNode(host).PID; pid != 0 {
 			return fmt.Errorf("the agent still runs as process %d", pid)
 		}
 		return nil
@@ -61,7 +61,7 @@ func TestRecordsOutlastTheGuestsAttachment(t *testing.T) {
 	t.Parallel()
 	for name, disconnect := range map[string]func(failoverFleet){
 		"agent_restart": func(fleet failoverFleet) {
-			fleet.stopAgent(syscall.SIGTERM)
+			fleet.stopAgent("host-0", syscall.SIGTERM)
 			fleet.RunSim("node", "start", "host-0")
 		},
 		"migration": func(fleet failoverFleet) {
@@ -97,13 +97,45 @@ func TestRecordsOutlastTheGuestsAttachment(t *testing.T) {
 	}
 }
 
+// The source's agent is frozen, so the fetch of the first migration is still in progress when the second event begins.
+func TestRecordsOutlastAnEventDuringTheirFetch(t *testing.T) {
+	t.Parallel()
+	for name, disconnect := range map[string]func(failoverFleet){
+		"agent_restart": func(fleet failoverFleet) {
+			fleet.stopAgent("host-1", syscall.SIGTERM)
+			fleet.RunSim("node", "start", "host-1")
+		},
+		"migration": func(fleet failoverFleet) {
+			fleet.RequireMigration(fleet.Guest.Name, 50*time.Millisecond, "--to", "host-2")
+		},
+		"aborted_migration": func(fleet failoverFleet) { fleet.RequireMigration(fleet.Guest.Name, 50*time.Millisecond, "--abort") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet := startFleet(t, 2, "--standalone-agents")
+			fleet.RunOvgate("gateway", "drain", "gateway-1")
+			sessions := fleet.openUnreadDownloads()
+			source := fleet.GetNode("host-0").PID
+			waitForResume := fleet.startPause(time.Second, "--to", "host-1")
+			requireSuccess(t, syscall.Kill(source, syscall.SIGSTOP))
+			time.AfterFunc(3*time.Second, func() { _ = syscall.Kill(source, syscall.SIGCONT) })
+			waitForResume()
+			disconnect(fleet)
+			fleet.RunSim("node", "kill", "gateway-0")
+			fleet.RunOvgate("gateway", "undrain", "gateway-1")
+			fleet.requireFailover(sessions, "gateway-0")
+			duplex.RequireClose(t, sessions...)
+		})
+	}
+}
+
 // The restored directory has the records from before the second agent, through which the session has advanced.
 func TestRecordsOfAnOldDiskAreRefused(t *testing.T) {
 	t.Parallel()
 	fleet := startFleet(t, 2, "--standalone-agents")
 	fleet.RunOvgate("gateway", "drain", "gateway-1")
 	sessions := fleet.openSession("gateway-0")
-	fleet.stopAgent(syscall.SIGTERM)
+	fleet.stopAgent("host-0", syscall.SIGTERM)
 	paths, err := filepath.Glob(filepath.Join(fleet.Directory, "*", "host-0", "replays"))
 	if len(paths) != 1 {
 		t.Fatalf("the agent has saved the files %q, expected one: %v", paths, err)
@@ -121,7 +153,7 @@ func TestRecordsOfAnOldDiskAreRefused(t *testing.T) {
 	duplex.RequireExchange(t, sessions...)
 	start := time.Now()
 	fleet.RunSim("node", "kill", "gateway-0")
-	fleet.stopAgent(syscall.SIGKILL)
+	fleet.stopAgent("host-0", syscall.SIGKILL)
 	copyFiles(backup, dataDirectory)
 	fleet.RunSim("node", "start", "host-0")
 	fleet.RunOvgate("gateway", "undrain", "gateway-1")

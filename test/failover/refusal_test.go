@@ -67,7 +67,7 @@ func TestLostRecordEndsTheSessionWithoutEOF(t *testing.T) {
 	t.Parallel()
 	fleet := startFleet(t, 2, "--standalone-agents")
 	restartAgent := func() {
-		fleet.stopAgent(syscall.SIGKILL)
+		fleet.stopAgent("host-0", syscall.SIGKILL)
 		fleet.RunSim("node", "start", "host-0")
 	}
 	idle, blocked := fleet.openSession("gateway-0"), fleet.openSession("gateway-0")

@@ -38,6 +38,21 @@ func TestFailoverThroughQEMUMigrations(t *testing.T) {
 			destination.setFault(faultNone)
 			killProcess(t, source.pid)
 		}},
+		{"migration through restarts of the destination's agent", func(t *testing.T) {
+			source, destination := s.guest, s.guest.prepareMigration(t, faultNone)
+			h := destination.host
+			endProcess(t, h.agentPID, syscall.SIGTERM)
+			h.startAgent(t)
+			s.requireFailoverAfter(t, session, func() {
+				endProcess(t, h.agentPID, syscall.SIGTERM)
+				source.startBlackout(t, destination)
+				source.switchOver(t, "completed")
+				destination.waitForResume(t)
+				h.startAgent(t)
+			})
+			s.guest = destination
+			killProcess(t, source.pid)
+		}},
 		{"cancelled migration and agent restart", func(t *testing.T) {
 			destination := s.guest.prepareMigration(t, faultNone)
 			s.requireFailoverAfter(t, session, func() {

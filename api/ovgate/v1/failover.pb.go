@@ -637,7 +637,9 @@ type FinalReplays struct {
 	// The name of the host to which the guest may have migrated, or empty.
 	Destination string `protobuf:"bytes,4,opt,name=destination,proto3" json:"destination,omitempty"`
 	// Length-prefixed ReplayRecords, the smallest first.
-	Records       []byte `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`
+	Records []byte `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`
+	// The process waits for a migrating guest that no agent has connected, so the records are still at its source.
+	IsUnconnected bool `protobuf:"varint,6,opt,name=is_unconnected,json=isUnconnected,proto3" json:"is_unconnected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +707,13 @@ func (x *FinalReplays) GetRecords() []byte {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *FinalReplays) GetIsUnconnected() bool {
+	if x != nil {
+		return x.IsUnconnected
+	}
+	return false
 }
 
 // SavedReplays is the file that an agent writes at an orderly exit.
@@ -979,13 +988,14 @@ const file_ovgate_v1_failover_proto_rawDesc = "" +
 	"\x0f_position_limit\"=\n" +
 	"\vReplayRange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\aR\bsequence\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x8f\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xb6\x01\n" +
 	"\fFinalReplays\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aprocess\x18\x03 \x01(\tR\aprocess\x12 \n" +
 	"\vdestination\x18\x04 \x01(\tR\vdestination\x12\x18\n" +
-	"\arecords\x18\x05 \x01(\fR\arecords\"\x82\x01\n" +
+	"\arecords\x18\x05 \x01(\fR\arecords\x12%\n" +
+	"\x0eis_unconnected\x18\x06 \x01(\bR\risUnconnected\"\x82\x01\n" +
 	"\fSavedReplays\x12\x1f\n" +
 	"\vstate_inode\x18\x01 \x01(\x04R\n" +
 	"stateInode\x12&\n" +

@@ -62,11 +62,19 @@ func (attached *Attachment) EncodeReplayRecords() []*ovgatev1.ReplayRecord {
 // GetProcess returns GuestState.Process.
 func (attached *Attachment) GetProcess() string { return attached.process }
 
-// DescribeReplays reports whether any connection has a record, and whether EncodeReplayRecords may omit bytes.
+// DescribeReplays reports whether any connection may have a record, and whether EncodeReplayRecords may omit bytes.
 func (attached *Attachment) DescribeReplays() (hasReplays, exceedsHandoff bool) {
 	attached.mutex.Lock()
 	defer attached.mutex.Unlock()
-	return attached.connections.HasReplays(), attached.connections.ExceedsHandoff()
+	isAwaiting := attached.connections.IsAwaitingReplays()
+	return isAwaiting || attached.connections.HasReplays(), isAwaiting || attached.connections.ExceedsHandoff()
+}
+
+// IsAwaitingReplays is true from GuestState.AwaitsReplays until EndReplayWait, also after Disconnect.
+func (attached *Attachment) IsAwaitingReplays() bool {
+	attached.mutex.Lock()
+	defer attached.mutex.Unlock()
+	return attached.connections.IsAwaitingReplays()
 }
 
 // CaptureReplays follows Disconnect. Its result encodes the final records at the first call, so that no pause waits for that.
@@ -95,7 +103,7 @@ func (attached *Attachment) AddFinalReplays(encoded []byte) (rest []byte) {
 func (attached *Attachment) EndReplayWait() {
 	attached.mutex.Lock()
 	attached.connections.EndReplayWait()
-	hasReplays := attached.connections.HasReplays()
+	hasReplays := attached.connections.HasReplays() && !attached.retransmitter.isClosed
 	attached.mutex.Unlock()
 	if hasReplays {
 		attached.plane.State.AddConnections(attached.vm.ID, attached.EncodeConnections())

@@ -75,6 +75,8 @@ type Follower struct {
 	hasRun bool
 	// mayHaveRun is set once the follower has announced the guest, and from the start if an earlier agent may have.
 	mayHaveRun bool
+	// isUnconnected is set while no agent has connected the guest of this process.
+	isUnconnected bool
 	// usedEpoch is the reserved epoch of the last offer under which the guest has stopped, or 0.
 	usedEpoch uint64
 	// continuedEpoch is the value of usedEpoch when the guest was last seen running.
@@ -222,7 +224,7 @@ func (f *Follower) activateLocked(trigger string) error {
 		return err
 	}
 	f.set.RemoveDeparture(f.ID)
-	f.mayHaveRun = true
+	f.mayHaveRun, f.isUnconnected = true, false
 	f.connections = conntrack.Table{}
 	f.lastConnectionList = nil
 	f.stopWatchingLocked()
@@ -231,8 +233,8 @@ func (f *Follower) activateLocked(trigger string) error {
 }
 
 func (f *Follower) describeGuestLocked() Guest {
-	guest := Guest{Connections: f.connections, Process: fmt.Sprint(f.record.Process.Pid, " ", f.record.ProcessStart)}
-	if offer := new(ovgatev1.Transfer); !f.mayHaveRun && proto.Unmarshal(f.record.ReceivedOffer, offer) == nil {
+	guest := Guest{Connections: f.connections, Process: identifyProcess(f.record)}
+	if offer := new(ovgatev1.Transfer); f.isUnconnected && proto.Unmarshal(f.record.ReceivedOffer, offer) == nil {
 		guest.Source = wire.DecodeHost(offer.Source)
 	}
 	return guest

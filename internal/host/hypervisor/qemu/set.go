@@ -59,13 +59,15 @@ type Set struct {
 	departures map[model.VMID]*departure
 	// unfollowed holds the records for which RestoreFollowers has failed. It is immutable after that call.
 	unfollowed []*ovgatev1.QEMURecord
+	// unconnected holds the arguments of MarkUnconnected until the VM has a follower. commandMutex guards it.
+	unconnected map[model.VMID]string
 }
 
 // NewSet returns an empty Set whose followers end with ctx.
 func NewSet(ctx context.Context, config Config) *Set {
 	return &Set{
 		Config: config, ctx: ctx, byID: map[model.VMID]*Follower{}, departures: map[model.VMID]*departure{}, ranges: redirect.Ranges{Prefixes: config.IngressRanges},
-		domainFiles: backgroundWriter{logger: config.Logger, applyChange: writeOrRemoveFile},
+		domainFiles: backgroundWriter{logger: config.Logger, applyChange: writeOrRemoveFile}, unconnected: map[model.VMID]string{},
 	}
 }
 
@@ -209,6 +211,8 @@ func (set *Set) newFollower(id model.VMID, record *ovgatev1.QEMURecord, running 
 		}
 	}
 	f := &Follower{ID: id, set: set, agent: set.Agent, process: running, link: link, record: record, state: StateUnknown, mayHaveRun: isRestored, deviceSignal: wait.NewSignal()}
+	f.isUnconnected = !isRestored || set.unconnected[id] == identifyProcess(record)
+	delete(set.unconnected, id)
 	f.devices.Store(held)
 	f.ctx, f.stop = context.WithCancel(set.ctx)
 	return f, nil
