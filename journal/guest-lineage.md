@@ -18,7 +18,7 @@ So after a move that no pause has announced, the connection stays paused, and se
 
 The echo that a guest must reach is the newest that it has sent, but no newer than the arrival of its last data. Without that bound, a keepalive answer of the discarded copy would cost an idle session.
 
-A copy's first data can precede any new echo. So the strict check also expects the ACK for that data, and compares SND.NXT. A true successor fails those only if it has left within a round trip of that data, or under a window that has shrunk. That is rare before an operator's placement, and plain use in quick migrations under loss. So a missed pause gets the lenient check, which has only the two proofs.
+A copy's first data can precede any new echo. So the strict check also expects the ACK for that data, and compares SND.NXT. A true successor fails those only if it has left within a round trip of that data, or under a window that has shrunk. That is rare before an operator's placement, and plain use in quick migrations under loss. So a missed pause gets the lenient check, which has only the two proofs. If the guest returns to a host on which a QEMU migration has left a copy, that ACK is expected too.
 
 Segments from a host other than the VM's get the lenient test at all times. That protects a gateway without a history, such as a transferred session's.
 

@@ -102,8 +102,10 @@ const (
 	LineageCheck_LINEAGE_CHECK_UNSPECIFIED LineageCheck = 0
 	// The guest fails only if it is behind what it has shown itself.
 	LineageCheck_LINEAGE_CHECK_LENIENT LineageCheck = 1
-	// It also fails if its sequence number is behind, or if it lacks the ACK for the previous copy's first data.
-	LineageCheck_LINEAGE_CHECK_STRICT LineageCheck = 2
+	// It also fails if it lacks the ACK for the previous copy's first data.
+	LineageCheck_LINEAGE_CHECK_FIRST_ACK LineageCheck = 2
+	// It also fails if its sequence number is behind.
+	LineageCheck_LINEAGE_CHECK_STRICT LineageCheck = 3
 )
 
 // Enum value maps for LineageCheck.
@@ -111,12 +113,14 @@ var (
 	LineageCheck_name = map[int32]string{
 		0: "LINEAGE_CHECK_UNSPECIFIED",
 		1: "LINEAGE_CHECK_LENIENT",
-		2: "LINEAGE_CHECK_STRICT",
+		2: "LINEAGE_CHECK_FIRST_ACK",
+		3: "LINEAGE_CHECK_STRICT",
 	}
 	LineageCheck_value = map[string]int32{
 		"LINEAGE_CHECK_UNSPECIFIED": 0,
 		"LINEAGE_CHECK_LENIENT":     1,
-		"LINEAGE_CHECK_STRICT":      2,
+		"LINEAGE_CHECK_FIRST_ACK":   2,
+		"LINEAGE_CHECK_STRICT":      3,
 	}
 )
 
@@ -2749,11 +2753,12 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\x19TRANSFER_STEP_KIND_ABSENT\x10\b\x12\x1f\n" +
 	"\x1bTRANSFER_STEP_KIND_REPLACED\x10\t\x12\x1f\n" +
 	"\x1bTRANSFER_STEP_KIND_RESERVED\x10\n" +
-	"*b\n" +
+	"*\x7f\n" +
 	"\fLineageCheck\x12\x1d\n" +
 	"\x19LINEAGE_CHECK_UNSPECIFIED\x10\x00\x12\x19\n" +
-	"\x15LINEAGE_CHECK_LENIENT\x10\x01\x12\x18\n" +
-	"\x14LINEAGE_CHECK_STRICT\x10\x02B1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"\x15LINEAGE_CHECK_LENIENT\x10\x01\x12\x1b\n" +
+	"\x17LINEAGE_CHECK_FIRST_ACK\x10\x02\x12\x18\n" +
+	"\x14LINEAGE_CHECK_STRICT\x10\x03B1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_transfer_proto_rawDescOnce sync.Once

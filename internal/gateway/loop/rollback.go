@@ -49,7 +49,9 @@ func (r *route) checkLineages(next model.Location) {
 		case isPlacement:
 			leg.conn.CheckLineage(ovgatev1.LineageCheck_LINEAGE_CHECK_STRICT)
 		case !progress.host.IsValid() || progress.host == host || leg.admittedEpoch >= next.Epoch:
-		case next.Epoch > r.location.Epoch+1 || leg.isAheadOf(host):
+		case leg.isAheadOf(host):
+			leg.conn.CheckLineage(ovgatev1.LineageCheck_LINEAGE_CHECK_FIRST_ACK)
+		case next.Epoch > r.location.Epoch+1:
 			// Usually the gateway has only missed a pause, perhaps with the last ACKs and during a repair.
 			leg.conn.CheckLineage(ovgatev1.LineageCheck_LINEAGE_CHECK_LENIENT)
 		}

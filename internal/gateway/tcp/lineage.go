@@ -119,7 +119,7 @@ func (c *Conn) passesLineageCheck(in *incoming, now time.Duration) bool {
 		end++
 	}
 	isBehind, isStrict := c.isOutdated(in, now), l.check == ovgatev1.LineageCheck_LINEAGE_CHECK_STRICT
-	if isStrict {
+	if l.check >= ovgatev1.LineageCheck_LINEAGE_CHECK_FIRST_ACK {
 		isBehind = isBehind || isEchoOlder(in.timestampEcho, l.expectedEcho, c.timestamps.read(now))
 	}
 	if c.receive.isGuestBacklogged {

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	lenientCheck = ovgatev1.LineageCheck_LINEAGE_CHECK_LENIENT
-	strictCheck  = ovgatev1.LineageCheck_LINEAGE_CHECK_STRICT
+	lenientCheck  = ovgatev1.LineageCheck_LINEAGE_CHECK_LENIENT
+	firstAckCheck = ovgatev1.LineageCheck_LINEAGE_CHECK_FIRST_ACK
+	strictCheck   = ovgatev1.LineageCheck_LINEAGE_CHECK_STRICT
 )
 
 // guestCopy is the TCP state of one copy of a guest. Its numbers are stream offsets.
@@ -79,9 +80,9 @@ func TestLineageCheckRefusesOnlyAnEarlierCopy(t *testing.T) {
 		"rewritten output and a keepalive": {[]step{exchangeData, answerProbe}, 10, lenientCheck},
 		"rewritten output after 30 days":   {[]step{waitForDays, exchangeData, exchangeData}, 20, lenientCheck},
 		"one flight":                       {[]step{sendData}, 0, strictCheck},
-		"rewritten first flight of a copy": {[]step{beginCopy, exchangeData}, 10, strictCheck},
+		"rewritten first flight of a copy": {[]step{beginCopy, exchangeData}, 10, firstAckCheck},
 	} {
-		for _, check := range []ovgatev1.LineageCheck{lenientCheck, strictCheck} {
+		for _, check := range []ovgatev1.LineageCheck{lenientCheck, firstAckCheck, strictCheck} {
 			for _, isEarlier := range []bool{false, true} {
 				s, guest := startLineageScript(t)
 				earlier := guest
