@@ -12,6 +12,14 @@ import (
 
 // Linux aborts a closed socket whose window probes have backed off to the longest RTO. With one of 5 s, that takes 11 s.
 func TestReplyOfAClosedServerOutlastsAReaderThatStops(t *testing.T) {
+	requireReplyAfterStop(t, 0)
+}
+
+func TestReplyOfAClosedServerOutlastsACutWhileTheReaderStops(t *testing.T) {
+	requireReplyAfterStop(t, 3*time.Second)
+}
+
+func requireReplyAfterStop(t *testing.T, cutDuration time.Duration) {
 	testenv.RequireRoot(t)
 	t.Parallel()
 	const size, maxRTOMillis = 6 * mebibyte, 5000
@@ -30,6 +38,12 @@ func TestReplyOfAClosedServerOutlastsAReaderThatStops(t *testing.T) {
 	}
 	require(t, optionErr)
 	require(t, errors.Join(download.send(size), server.Close()))
+	if cutDuration > 0 {
+		time.Sleep(3 * time.Second)
+		c.RunSim("fault", "partition", "hosts", "gateways")
+		time.Sleep(cutDuration)
+		c.RunSim("fault", "heal")
+	}
 	time.Sleep(15 * time.Second)
 	require(t, download.receiveRest(size))
 }

@@ -65,6 +65,8 @@ type Owner interface {
 	// ShrinkGuestWindow reports whether it has taken back decrement bytes of the window.
 	ShrinkGuestWindow(decrement int) bool
 	AbortGuest()
+	// GetGuestWindowStep is tcp.Conn.GetWindowStep.
+	GetGuestWindowStep() int
 
 	// AdmitOutput returns how many of size bytes the next Client.SendData may have. If that is
 	// zero, the owner calls Session.Flush once the client leg takes more.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/gateway/tcp"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 	"github.com/ovgate/ovgate/internal/protocol/wire"
 )
@@ -115,6 +116,7 @@ func (s *script) GetGuestStatus() GuestStatus { return s.guestStatus }
 func (s *script) WriteToGuest([]byte)         { s.recordUnless(s.isGuestClosed, "guest-data") }
 func (s *script) SendFinToGuest()             { s.recordUnless(s.isGuestClosed, "guest-fin") }
 func (*script) GrantGuestWindow(int)          {}
+func (*script) GetGuestWindowStep() int       { return tcp.WindowUnit }
 func (*script) ShrinkGuestWindow(int) bool    { return true }
 func (s *script) RecordSummary()              { s.summaryCount++ }
 func (s *script) Release(reason string)       { s.actions = append(s.actions, "release:"+reason) }

@@ -21,7 +21,7 @@ func TestSnapshotCoversEveryField(t *testing.T) {
 		waitStart streams.inputReservation streams.windowReservation`
 	// These describe the process, the client's connection, or the growth of a window.
 	rebuilt := `takenCount isClientUnreachable hasRequestedCredit attachment.isResultDue
-		streams.client streams.owner streams.account streams.isDetached streams.isAckRequested streams.windowStepAt streams.hasLateStep streams.output.nextIndex streams.output.isFinLost`
+		streams.client streams.owner streams.account streams.isDetached streams.isAckRequested streams.windowStepAt streams.output.nextIndex streams.output.isFinLost`
 	// These are zero in a session that can move.
 	const unused = `connectDeadline isEvicted hasSilentTarget pauseWait isOverdue`
 	for _, direction := range []string{" streams.ToGuest.", " streams.ToClient."} {

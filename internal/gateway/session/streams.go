@@ -48,8 +48,6 @@ type streams struct {
 	windowReservation int32
 	// isDetached is set while the session waits for the client's next connection.
 	isDetached bool
-	// hasLateStep is set from a window step that has exceeded maxWindowStepDuration until the client's progress.
-	hasLateStep bool
 	// isAckRequested is set from an AckRequest frame until the next Ack.
 	isAckRequested bool
 	// isDiscarding is set once the client takes no more bytes.

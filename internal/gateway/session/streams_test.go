@@ -18,6 +18,8 @@ type transfer struct {
 	uploadCredit, downloadWindow int
 	// reclaimedSize is the credit for which the session has asked.
 	reclaimedSize int
+	// windowStep, unless it is 0, replaces tcp.WindowUnit as the result of GetGuestWindowStep.
+	windowStep int
 }
 
 func openTransfer(account *Account) *transfer {
@@ -34,6 +36,7 @@ func newLimits(growthBudget int64) *Limits {
 func (x *transfer) WriteToGuest(data []byte)       { x.uploaded = append(x.uploaded, data...) }
 func (x *transfer) SendCredit(increment, _ int)    { x.uploadCredit += increment }
 func (x *transfer) GrantGuestWindow(increment int) { x.downloadWindow += increment }
+func (x *transfer) GetGuestWindowStep() int        { return max(x.windowStep, tcp.WindowUnit) }
 func (x *transfer) AdmitOutput(size int) int       { return min(x.script.AdmitOutput(size), 30000) }
 
 func (x *transfer) SendData(data []byte) {

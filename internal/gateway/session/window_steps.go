@@ -19,32 +19,31 @@ const (
 	// A guest may have lowered that limit. Since a step costs about ten packets, the short interval applies only at first.
 	earlyWindowStepInterval = 2 * time.Second
 	earlyWindowStepDuration = 10 * time.Minute
-	// A step that takes longer than maxWindowStepDuration may have been lost, which ends the short interval.
-	// Repeated losses among steps lower BBR's pacing rate to some hundred bytes a second.
-	maxWindowStepDuration = earlyWindowStepInterval + time.Second
 )
 
-// reopenGuestWindow lets a blocked guest send one more tcp.WindowUnit, if that is due and the account covers it.
+// reopenGuestWindow lets a blocked guest send one more step, if that is due and the account covers it.
 func (s *streams) reopenGuestWindow(now time.Duration) {
-	window := &s.ToClient.Window
-	isBlocked := !s.ToClient.HasFin() && window.Credit()-int(s.withheldWindow) < tcp.WindowUnit
-	if !isBlocked || min(MaxSteppedWindow-window.Size(), s.account.getAvailable()) < tcp.WindowUnit {
-		return
+	window, available := &s.ToClient.Window, s.account.getAvailable()
+	step, interval := s.owner.GetGuestWindowStep(), earlyWindowStepInterval
+	// Larger steps leave the second reserve to those of the long interval.
+	isAffordable := step == tcp.WindowUnit || step <= min(tcp.MaxWindow-window.Size(), available)
+	if !isAffordable || now-s.ToClient.LastProgress >= earlyWindowStepDuration {
+		step, interval = tcp.WindowUnit, windowStepInterval
 	}
-	s.hasLateStep = s.windowStepAt > s.ToClient.LastProgress && (s.hasLateStep || now-s.windowStepAt > maxWindowStepDuration)
-	interval := windowStepInterval
-	if now-s.ToClient.LastProgress < earlyWindowStepDuration && !s.hasLateStep {
-		interval = earlyWindowStepInterval
+	increment := step - max(0, window.Credit()-int(s.withheldWindow))
+	isBlocked := !s.ToClient.HasFin() && increment > 0
+	if !isBlocked || min(MaxSteppedWindow-window.Size(), available) < step {
+		return
 	}
 	if dueAt := max(s.windowStepAt, s.ToClient.LastProgress) + interval; now < dueAt {
 		s.owner.ScheduleTimer(dueAt)
 		return
 	}
 	s.windowStepAt = now
-	s.account.addReservation(tcp.WindowUnit)
-	// The rest of the increment may have to cover the client leg's queue.
-	s.withheldWindow += int32(window.Extend(tcp.WindowUnit) - tcp.WindowUnit)
-	s.owner.GrantGuestWindow(tcp.WindowUnit)
+	s.account.addReservation(increment)
+	// The rest of the window's increment may have to cover the client leg's queue.
+	s.withheldWindow += int32(window.Extend(increment) - increment)
+	s.owner.GrantGuestWindow(increment)
 	s.owner.ScheduleTimer(now + interval)
 }
 

@@ -47,13 +47,41 @@ func TestBlockedGuestProgressesThroughEachOutage(t *testing.T) {
 	}
 }
 
-func TestLateWindowStepEndsTheShortInterval(t *testing.T) {
-	x := openTransfer(newLimits(1 << 30).GetAccount("tenant"))
+const segmentStep = 43 * tcp.WindowUnit
+
+// A guest with a low tcp_rto_max_ms needs the short interval after an outage too.
+func TestStepsOfASegmentKeepTheShortInterval(t *testing.T) {
+	limits := newLimits(1 << 30)
+	x := openTransfer(limits.GetAccount("tenant"))
 	x.OnClientCredit(frame.MaxWindow, x.now)
 	x.blockGuest(10 * time.Second)
-	x.now += 2 * maxWindowStepDuration
-	if wait := x.blockGuest(3 * time.Minute); wait < windowStepInterval-time.Second || wait > windowStepInterval {
-		t.Errorf("the guest waited %s after a late step, expected %s", wait, windowStepInterval)
+	x.now, x.windowStep = x.now+10*time.Second, segmentStep
+	size := x.ToClient.Window.Size()
+	wait := x.blockGuest(20 * earlyWindowStepInterval)
+	if growth := x.ToClient.Window.Size() - size; wait > earlyWindowStepInterval || growth != 20*segmentStep || limits.reserved.Load() != int64(x.countReservedBytes()) {
+		t.Errorf("the guest waited %s and sent %d bytes, with %d reserved; expected %s and %d bytes", wait, growth, limits.reserved.Load(), earlyWindowStepInterval, 20*segmentStep)
+	}
+}
+
+// The guest fills a smaller window, or the rest of a larger one, only at its persist timer.
+func TestStepIncludesTheUnusedWindow(t *testing.T) {
+	for _, unusedSize := range []int{tcp.WindowUnit - 1, tcp.WindowUnit, segmentStep - 1} {
+		x := openTransfer(newLimits(1 << 30).GetAccount("tenant"))
+		x.isBlocked, x.windowStep = true, segmentStep
+		x.sendFromGuest(make([]byte, x.downloadWindow-unusedSize))
+		if x.OnTimer(x.now + earlyWindowStepInterval); x.downloadWindow != segmentStep {
+			t.Errorf("with %d unused bytes, the guest may send %d, expected %d", unusedSize, x.downloadWindow, segmentStep)
+		}
+	}
+}
+
+func TestStepsOfASegmentLeaveAReserve(t *testing.T) {
+	x := openTransfer(newLimits(1 << 30).GetAccount("tenant"))
+	x.OnClientCredit(frame.MaxWindow, x.now)
+	x.growWindows()
+	x.windowStep = segmentStep
+	if wait := x.blockGuest(24 * time.Hour); wait > windowStepInterval || x.state != Open {
+		t.Errorf("the guest waited %s in state %s, expected at most %s", wait, stateNames[x.state], windowStepInterval)
 	}
 }
 

@@ -134,8 +134,12 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 	switch {
 	case outage < minGuestTimeout:
 		return 0, true
-	case view.window < smallRepairWindow:
-		// The guest's persist timer backs off until the window opens.
+	case view.window <= smallRepairWindow:
+		// No request gets a segment, and the guest's persist timer, which the small window needs, backs off until the window opens.
+		if hasLostData {
+			r.revertBackoffAfterLostAcks(conn, view)
+			r.revertBackoff(conn, view, r.guestUnacknowledged, now)
+		}
 		return mss, true
 	case r.followsLoss && !hasLostData && !r.hasSentForRequest && r.isPacingDelayTolerable(view, outage):
 		return mss, true

@@ -25,7 +25,7 @@ func TestSnapshotCoversEveryField(t *testing.T) {
 	const constant = `state otherSynAcks send.awaitsProbeAnswer`
 	// These belong to the process, the path or a timer. Pause and Resume repeat what they had pending.
 	const rebuilt = `owner endpoints isPaused isLastSegmentCurrent isSocketClosed preloadEnd socketCheck repair timestamps.validUntil probeAnswerDeadline gvisor lastDuplicate
-		guestPackets.timestampAt guestPackets.timestampStep guestPackets.timestamp guestPackets.identification guestPackets.segmentCount
+		guestPackets.duplicateAt guestPackets.timestampAt guestPackets.timestampStep guestPackets.timestamp guestPackets.identification guestPackets.segmentCount
 		send.mss send.congestionWindow send.slowStartThreshold send.avoidanceCredit send.isCongestionLimited send.scoreboard
 		send.timer send.timerAt send.backoff send.isProbeDue send.probeCount send.isResuming
 		receive.isGuestBacklogged receive.isAckDue receive.isSACKDue receive.isRepeatDue receive.isInteractive receive.unackedSegmentCount
