@@ -39,7 +39,7 @@ func (inc *incarnation) runLimitSharing(ctx context.Context) {
 	}
 	for previous := inc.getTime(); wait.Sleep(ctx, demandInterval); {
 		now := inc.getTime()
-		inc.gate.tenants.SampleDemands(now - previous)
+		inc.gate.tenants.SampleDemands(now-previous, now)
 		previous = now
 	}
 }

@@ -50,7 +50,7 @@ type Arbiter struct {
 type gatewayLoads struct {
 	sequence uint64
 	heardAt  time.Time
-	// loads has the tenants with sessions.
+	// loads has the tenants with sessions, and those whose ended sessions have sent bytes in advance.
 	loads map[string]*ovgatev1.TenantLoad
 }
 
@@ -90,7 +90,7 @@ func (arbiter *Arbiter) ShareLimits(request *ovgatev1.ShareLimitsRequest, now ti
 	response := &ovgatev1.ShareLimitsResponse{IsReady: arbiter.isReady, SilentGatewayCount: arbiter.countSilentGateways(now)}
 	for _, load := range request.Loads {
 		share := computeShare(load, others)
-		if load.SessionCount += share.GrantedCount; load.SessionCount > 0 {
+		if load.SessionCount += share.GrantedCount; load.SessionCount > 0 || max(load.UploadDemand, load.DownloadDemand) > model.MinBandwidthDemand {
 			caller.loads[load.Tenant] = load
 		} else {
 			delete(caller.loads, load.Tenant)
@@ -128,22 +128,31 @@ func (arbiter *Arbiter) countSilentGateways(now time.Time) uint32 {
 func computeShare(load *ovgatev1.TenantLoad, others []*gatewayLoads) *ovgatev1.TenantShare {
 	share := &ovgatev1.TenantShare{GrantedCount: load.RequestedCount}
 	uploads, downloads := []float64{load.UploadDemand}, []float64{load.DownloadDemand}
+	activeCount := 1
 	for _, gateway := range others {
 		if other := gateway.loads[load.Tenant]; other != nil {
 			share.OtherSessionCount += other.SessionCount
+			activeCount += int(min(1, other.SessionCount))
 			uploads, downloads = append(uploads, other.UploadDemand), append(downloads, other.DownloadDemand)
 		}
 	}
 	if load.MaxSessions > 0 {
 		share.GrantedCount = min(load.RequestedCount, load.MaxSessions-min(load.MaxSessions, load.SessionCount+share.OtherSessionCount))
 	}
-	share.UploadShare, share.DownloadShare = computeFairShare(load.UploadDemand, uploads), computeFairShare(load.DownloadDemand, downloads)
+	divide := func(demand float64, demands []float64) float64 {
+		// With more than its demand, a gateway without sessions would cover its debt with bandwidth that the others use.
+		if load.SessionCount+share.GrantedCount == 0 && demand > model.MinBandwidthDemand {
+			return min(demand, computeFairShare(demand, demands, activeCount))
+		}
+		return computeFairShare(demand, demands, activeCount)
+	}
+	share.UploadShare, share.DownloadShare = divide(load.UploadDemand, uploads), divide(load.DownloadDemand, downloads)
 	return share
 }
 
 // computeFairShare returns the max-min fair share of demand, which is one of demands. What no
-// demand needs is divided evenly, so all shares add up to 1. It sorts demands.
-func computeFairShare(demand float64, demands []float64) float64 {
+// demand needs is divided evenly among the activeCount gateways with sessions. It sorts demands.
+func computeFairShare(demand float64, demands []float64, activeCount int) float64 {
 	slices.Sort(demands)
 	remainder := 1.0
 	for index, smallest := range demands {
@@ -152,5 +161,5 @@ func computeFairShare(demand float64, demands []float64) float64 {
 		}
 		remainder -= smallest
 	}
-	return demand + remainder/float64(len(demands))
+	return demand + remainder/float64(activeCount)
 }

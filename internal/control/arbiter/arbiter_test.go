@@ -76,7 +76,7 @@ func TestFairSharesAddUpAndCoverSmallDemands(t *testing.T) {
 			demands[index] = min(1, 2*math.Pow(random.Float64(), 4))
 		}
 		for _, demand := range demands {
-			share := computeFairShare(demand, slices.Clone(demands))
+			share := computeFairShare(demand, slices.Clone(demands), len(demands))
 			if sum += share; share < min(demand, 1/float64(len(demands)))-1e-9 {
 				t.Fatalf("seed %d: demand %v of %v gets %v", seed, demand, demands, share)
 			}

@@ -69,6 +69,9 @@ func (s *relay) getPacing() *pacing {
 	}
 	if s.pacing == nil {
 		s.pacing = &pacing{session: s, upload: pacedDirection{resume: s.resumeUpload}, download: pacedDirection{resume: s.resumeDownload}}
+		if account := s.request.Account; s.machine.ToGuest.ByteCount+s.machine.ToClient.ByteCount == 0 {
+			s.pacing.upload.position, s.pacing.download.position = account.Upload.GetPosition(), account.Download.GetPosition()
+		}
 	}
 	return s.pacing
 }
@@ -109,11 +112,16 @@ func (p *pacing) limitOutput(size int) int {
 // transmit is tcp.Endpoint.Transmit within the tenant's rate. Retransmissions are not charged.
 func (p *pacing) transmit(conn *tcp.Endpoint, allowance tcp.Allowance) tcp.Status {
 	s, pacer := p.session, &p.session.request.Account.Upload
-	if !s.hasQueuedData() {
+	// The handshake does not wait for a turn.
+	if !s.hasQueuedData() || s.machine.State() == session.Connecting {
 		return conn.Transmit(allowance)
 	}
 	turnSize, delay := pacer.GetTurn(p.upload.position, s.loop.now)
 	allowance.DataSize = min(allowance.DataSize, turnSize)
+	if tenancy.IsReducedTurn(turnSize) {
+		conn.LimitNewData(turnSize)
+		defer conn.LimitNewData(0)
+	}
 	status := conn.Transmit(allowance)
 	if status.HasSentNewData {
 		offset := uint32(s.machine.ToGuest.ByteCount) + uint32(status.OutstandingSize)

@@ -51,7 +51,9 @@ type sender struct {
 	// probeCount counts the probes since the guest last acknowledged new data, selectively or not.
 	probeCount uint8
 	// isResuming lasts from a resume until the next acknowledgment of new data.
-	isResuming          bool
+	isResuming bool
+	// newDataLimit is the argument of LimitNewData.
+	newDataLimit        uint16
 	retransmissionCount uint32
 }
 
@@ -244,11 +246,18 @@ func (c *Conn) sendNewData(pipeLimit int32, now time.Duration) bool {
 	return true
 }
 
+// LimitNewData bounds the new data of each flight by size, which is below 64 KiB. Unlike an Allowance, it applies
+// below two segments, and not to retransmissions. Zero removes the bound.
+func (c *Conn) LimitNewData(size int) { c.send.newDataLimit = uint16(size) }
+
 // addNewFlight moves SND.NXT over the data that may be sent, and reports whether there is any.
 func (c *Conn) addNewFlight(pipeLimit int32, now time.Duration) bool {
 	s := &c.send
 	unsent, congestionSpace := s.getUnsent(), s.congestionWindow-s.getPipe()
 	size := s.getSendableSize(pipeLimit)
+	if s.newDataLimit > 0 {
+		size = min(size, int32(s.newDataLimit))
+	}
 	if size == unsent && s.isFinQueued && !s.hasSentFin && !s.awaitsProbeAnswer {
 		s.hasSentFin = true
 		size++

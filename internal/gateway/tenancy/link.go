@@ -33,6 +33,7 @@ type Link struct {
 type requestedLoad struct {
 	state   *tenant
 	waiters []chan<- error
+	load    *ovgatev1.TenantLoad
 }
 
 // NewLink adds a control node.
@@ -106,7 +107,7 @@ func (link *Link) BuildRequest(incarnation uint64) *ovgatev1.ShareLimitsRequest 
 	request := &ovgatev1.ShareLimitsRequest{Incarnation: incarnation, Sequence: link.sequence, IsComplete: !link.hasLoads}
 	if request.IsComplete {
 		for _, state := range table.tenants {
-			if state.sessionCount > 0 && state.isLimited() {
+			if state.sessionCount > 0 && state.isLimited() || state.hasDemand() {
 				link.changed[state] = struct{}{}
 			}
 		}
@@ -124,6 +125,7 @@ func (link *Link) BuildRequest(incarnation uint64) *ovgatev1.ShareLimitsRequest 
 		if state.isLimited() {
 			load.SessionCount = uint32(state.sessionCount)
 		}
+		requested.load = load
 		request.Loads, link.requested = append(request.Loads, load), append(link.requested, requested)
 	}
 	clear(link.changed)
@@ -150,8 +152,9 @@ func (link *Link) ApplyResponse(response *ovgatev1.ShareLimitsResponse, now time
 		table.answerWaitersLocked(state, requested.waiters, int(share.GrantedCount), link)
 		if arbiter == link {
 			state.otherCount = int(share.OtherSessionCount)
-			state.account.Upload.setShare(share.UploadShare, now)
-			state.account.Download.setShare(share.DownloadShare, now)
+			hasSessions := requested.load.SessionCount+share.GrantedCount > 0
+			state.account.Upload.applyShare(share.UploadShare, requested.load.UploadDemand, hasSessions, now)
+			state.account.Download.applyShare(share.DownloadShare, requested.load.DownloadDemand, hasSessions, now)
 		}
 	}
 	// A control node that has just restarted has counted grants that are not used.
@@ -166,12 +169,15 @@ func (link *Link) ApplyResponse(response *ovgatev1.ShareLimitsResponse, now time
 }
 
 // SampleDemands follows each interval, and makes the Links renew the shares of the tenants that have traffic.
-func (table *Table) SampleDemands(interval time.Duration) {
+func (table *Table) SampleDemands(interval, now time.Duration) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	for _, state := range table.paced {
 		upload, download := state.account.Upload.sampleDemand(interval), state.account.Download.sampleDemand(interval)
-		if max(upload, download, state.uploadDemand, state.downloadDemand) > minDemand {
+		if state.sessionCount == 0 {
+			upload, download = state.account.Upload.getDebtDemand(now), state.account.Download.getDebtDemand(now)
+		}
+		if max(upload, download) > minDemand || state.hasDemand() {
 			state.uploadDemand, state.downloadDemand = upload, download
 			table.markChangedLocked(state, nil)
 		}

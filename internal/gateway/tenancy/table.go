@@ -51,6 +51,10 @@ func (state *tenant) isLimited() bool {
 	return state.record.MaxSessions > 0 || state.record.MaxMbit > 0
 }
 
+func (state *tenant) hasDemand() bool {
+	return max(state.uploadDemand, state.downloadDemand) > minDemand
+}
+
 // NewTable returns a Table without tenants.
 func NewTable() *Table {
 	return &Table{tenants: map[string]*tenant{}, suspended: map[string]*tenant{}, paced: map[string]*tenant{}}
@@ -85,8 +89,11 @@ func (table *Table) ApplyRecord(record *ovgatev1.TenantRecord) {
 	if delete(table.paced, record.Name); record.MaxMbit > 0 {
 		table.paced[record.Name] = state
 	}
-	if state.sessionCount > 0 && (wasLimited || state.isLimited()) {
+	if state.sessionCount > 0 && (wasLimited || state.isLimited()) || state.hasDemand() {
 		table.markChangedLocked(state, nil)
+	}
+	if record.MaxMbit == 0 {
+		state.uploadDemand, state.downloadDemand = minDemand, minDemand
 	}
 }
 
@@ -145,7 +152,9 @@ func (table *Table) ReleaseSession(name string) {
 }
 
 func (table *Table) countSessionsLocked(state *tenant, delta int) {
-	state.sessionCount += delta
+	if state.sessionCount += delta; state.sessionCount == 0 && state.record.MaxMbit > 0 {
+		state.uploadDemand, state.downloadDemand = state.account.Upload.getDebtDemand(0), state.account.Download.getDebtDemand(0)
+	}
 	if state.isLimited() {
 		table.markChangedLocked(state, nil)
 	}

@@ -157,3 +157,14 @@ func TestSealedBatchRepeatsUntilTheStoreHasIt(t *testing.T) {
 		t.Errorf("the deleted tenant is kept: %v", table.tenants)
 	}
 }
+
+func TestRepaymentShareEndsWithTheNextTurn(t *testing.T) {
+	const rate = 1_000_000
+	var pacer Pacer
+	pacer.setLimit(rate)
+	pacer.Charge(rate/100, 0)
+	pacer.applyShare(2*minDemand, 2*minDemand, false, 0)
+	if size, delay := pacer.GetTurn(pacer.GetPosition(), 0); size != int(rate*turnDuration.Seconds()) {
+		t.Errorf("without a further answer of the arbiter, a new session gets %d bytes after %s, expected a turn of the last share at once", size, delay)
+	}
+}
