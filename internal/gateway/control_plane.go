@@ -36,7 +36,7 @@ func (inc *incarnation) newFeedHandler() feed.Handler {
 		SessionRevocation:      func(revocation *ovgatev1.SessionRevocation) { inc.gate.revokeSessions(revocation, inc.getTime()) },
 		RevocationClock:        inc.gate.advanceRevocationClock,
 		Rotation:               inc.rotations.addRotation,
-		Tenant:                 inc.gate.tenants.ApplyRecord,
+		Tenant:                 inc.gate.applyTenant,
 		Location:               func(location model.Location) { inc.locations.applyLocation(location) },
 		ControlNames:           func(names map[string]bool) { inc.mesh.RemoveUnlistedControls(names) },
 		Existence:              inc.locations.undoDeletion,

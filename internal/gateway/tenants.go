@@ -29,6 +29,16 @@ const (
 	usageRetryDelay   = 500 * time.Millisecond
 )
 
+// applyTenant relies on the feed's order, in which the revocation of a deleted tenant's sessions precedes its successor.
+func (g *gate) applyTenant(record *ovgatev1.TenantRecord) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if revocation := g.revocations.applied[sessionSelector{kind: selectTenant, name: record.Name}]; revocation != nil && revocation.hasSelected {
+		g.tenants.MarkReplaced(record)
+	}
+	g.tenants.ApplyRecord(record)
+}
+
 // runLimitSharing keeps the control nodes informed of the gateway's use of the tenants' limits, until ctx ends.
 func (inc *incarnation) runLimitSharing(ctx context.Context) {
 	var group sync.WaitGroup

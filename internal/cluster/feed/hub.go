@@ -298,11 +298,16 @@ func (hub *Hub) addSubscriber(group *audience, locationRevision int64, acceptsBu
 	hub.mutex.Lock()
 	defer hub.mutex.Unlock()
 	member = &subscriber{wake: wait.NewSignal()}
+	var revocations []*ovgatev1.FeedRecord
 	for _, record := range group.records {
-		if record.locationRevision > locationRevision {
+		if record.GetSessionRevocation() != nil {
+			revocations = append(revocations, record.FeedRecord)
+		} else if record.locationRevision > locationRevision {
 			member.records = append(member.records, record.FeedRecord)
 		}
 	}
+	// They tell a tenant that replaces a deleted one from one that replaces a tenant which a restore has lost.
+	member.records = slices.Insert(member.records, 0, revocations...)
 	if group == &hub.gateways && acceptsBuckets {
 		digests = hub.digests.clone()
 	} else if group == &hub.gateways {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
 
@@ -77,8 +79,14 @@ func (table *Table) ApplyRecord(record *ovgatev1.TenantRecord) {
 	if record.Deleted {
 		record = &ovgatev1.TenantRecord{Name: record.Name, Id: previous.Id, Deleted: true}
 	} else if previous.Id != "" && previous.Id != record.Id {
-		table.usage.retired = append(table.usage.retired, &tenant{record: previous, account: state.account})
-		state.account = &Account{}
+		retired := state.account
+		if previous.Deleted || state.sessionCount == 0 {
+			state.account = &Account{}
+		} else {
+			// A restore has lost the tenant, and its sessions continue with the one that replaces it.
+			retired = state.account.takeCounts()
+		}
+		table.usage.retired = append(table.usage.retired, &tenant{record: previous, account: retired})
 	}
 	state.record = record
 	state.account.Upload.setLimit(int64(record.MaxMbit) * bytesPerMbit)
@@ -94,6 +102,16 @@ func (table *Table) ApplyRecord(record *ovgatev1.TenantRecord) {
 	}
 	if record.MaxMbit == 0 {
 		state.uploadDemand, state.downloadDemand = minDemand, minDemand
+	}
+}
+
+// MarkReplaced precedes the ApplyRecord of successor, if the sessions of an earlier tenant with its name are revoked. A snapshot has no record of a deletion.
+func (table *Table) MarkReplaced(successor *ovgatev1.TenantRecord) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if state := table.tenants[successor.Name]; state != nil && state.record.Id != successor.Id {
+		state.record = proto.CloneOf(state.record)
+		state.record.Deleted = true
 	}
 }
 

@@ -27,6 +27,14 @@ func (account *Account) AddUsage(milliseconds, bytesToGuest, bytesToClient uint6
 	account.bytesToClients.Add(bytesToClient)
 }
 
+// takeCounts moves the counts to a new Account.
+func (account *Account) takeCounts() *Account {
+	taken := &Account{}
+	taken.sessionCount.Store(account.sessionCount.Swap(0))
+	taken.AddUsage(account.sessionMs.Swap(0), account.bytesToGuests.Swap(0), account.bytesToClients.Swap(0))
+	return taken
+}
+
 // CollectUsage implements the call of GatewayService. The result must not be modified.
 func (table *Table) CollectUsage(request *ovgatev1.CollectUsageRequest) (batches []*ovgatev1.UsageBatch) {
 	table.mutex.Lock()
