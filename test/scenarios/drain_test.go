@@ -15,7 +15,7 @@ func TestDialThatWaitsAtADrainDeadlineMovesToAnotherGateway(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "--gateways", "2")
 	g := createGuest(t, c, "box")
-	go serveGreetings(g.listener)
+	go serveGreetings(g.listener, time.Millisecond)
 	openWithForward(t, c, g.name)
 	dialer := c.NewClient(client.Options{})
 	waitForResume := pauseGuest(t, c, g, 5*time.Second)

@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"regexp"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -104,6 +108,14 @@ func repeatUntilStopped(t *testing.T, step func() error) (stop func()) {
 	}
 }
 
+// hasDroppedDatagrams reports whether a UDP socket at the address of node has overflowed.
+func hasDroppedDatagrams(t *testing.T, node harness.Node) bool {
+	table, err := os.ReadFile(fmt.Sprintf("/proc/%d/net/udp", node.PID))
+	require(t, err)
+	address := binary.NativeEndian.Uint32(netip.MustParseAddr(node.Address).AsSlice())
+	return regexp.MustCompile(fmt.Sprintf(`(?m)^ *\d+: %08X:.* [1-9]\d* *$`, address)).Match(table)
+}
+
 // throttleProcess lets a process run for an eighth of the time, so that one guest can send faster than it reads.
 // The process runs for much less while isAgentSlow is set.
 func throttleProcess(t *testing.T, pid int, isAgentSlow *atomic.Bool) (stop func()) {
@@ -133,18 +145,21 @@ func TestGuestsFloodLeavesAnotherTenantsSessionsUnharmed(t *testing.T) {
 	stopFlood := startFlood(t, c, createGuest(t, c, "sender"))
 	defer stopFlood()
 	var isAgentSlow atomic.Bool
-	stopThrottle := throttleProcess(t, c.GetNode("gateway-0").PID, &isAgentSlow)
+	gateway := c.GetNode("gateway-0")
+	stopThrottle := throttleProcess(t, gateway.PID, &isAgentSlow)
 	defer stopThrottle()
 	host, throttleTime := c.GetNode("host-0"), time.Now()
 	harness.WaitUntil(t, harness.IOTimeout, func() error {
 		if harness.SumMetric(t, host, hostDrops, limitLabel) == 0 {
 			// On busy cores, the agent can send more slowly than the throttled gateway reads, and no socket overflows.
-			isAgentSlow.Store(time.Since(throttleTime) > 5*time.Second)
+			isAgentSlow.Store(time.Since(throttleTime) > 5*time.Second && !hasDroppedDatagrams(t, gateway))
 			return errors.New("no rate limit has dropped a packet of the flood")
 		}
 		return nil
 	})
-	isAgentSlow.Store(false)
+	if isAgentSlow.Store(false); !hasDroppedDatagrams(t, gateway) {
+		t.Fatal("a rate limit began, but no socket of the gateway has overflowed")
+	}
 	var durations []time.Duration
 	for index := range echoCount {
 		start := time.Now()

@@ -86,7 +86,19 @@ func TestBlockedSessionsStayWithinTheMemoryBudget(t *testing.T) {
 		t.Errorf("expected two positive sizes with a sum of at most %d MiB", memoryBudget/mebibyte)
 	}
 	for _, x := range transfers[len(transfers)-4:] {
-		require(t, waitForResult(t, harness.IOTimeout, func() error { return x.receive(16 * mebibyte) }))
+		var longestGap time.Duration
+		require(t, waitForResult(t, harness.IOTimeout, func() (err error) {
+			const stepSize = 4 << 10
+			for size := 0; size < 16*mebibyte && err == nil; size += stepSize {
+				start := time.Now()
+				err = x.receive(stepSize)
+				longestGap = max(longestGap, time.Since(start))
+			}
+			return err
+		}))
+		if t.Logf("the longest gap of a resumed transfer was %s", longestGap); longestGap > maxStall {
+			t.Errorf("expected a gap of at most %s", maxStall)
+		}
 	}
 }
 

@@ -65,8 +65,8 @@ func pauseGuest(t *testing.T, c *harness.Cluster, g guest, blackout time.Duratio
 
 const greeting = "hello\n"
 
-// serveGreetings accepts one connection each millisecond, greets it and echoes.
-func serveGreetings(listener net.Listener) {
+// serveGreetings accepts one connection in each acceptInterval, greets it and echoes.
+func serveGreetings(listener net.Listener, acceptInterval time.Duration) {
 	for {
 		connection, err := listener.Accept()
 		if err != nil {
@@ -76,7 +76,7 @@ func serveGreetings(listener net.Listener) {
 			defer connection.Close()
 			_, _ = io.Copy(connection, io.MultiReader(strings.NewReader(greeting), connection))
 		}()
-		time.Sleep(time.Millisecond)
+		time.Sleep(acceptInterval)
 	}
 }
 
@@ -105,8 +105,12 @@ func checkGreeting(t *testing.T, dialer *client.Client, vm, request string) erro
 func TestSessionsOpenedInAPauseGetPastASmallBacklog(t *testing.T) {
 	testenv.RequireRoot(t)
 	const sessionCount, backlog = 50, 5
-	for name, test := range map[string]struct{ request, synCookies string }{
-		"server speaks first": {"", "1"}, "client speaks first": {"abcdefgh", "1"}, "without SYN cookies": {"", "0"},
+	for name, test := range map[string]struct {
+		request, synCookies string
+		acceptInterval      time.Duration
+	}{
+		"server speaks first": {"", "1", 0}, "client speaks first": {"abcdefgh", "1", 0}, "without SYN cookies": {"", "0", 0},
+		"slow accept": {"", "1", 100 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -114,7 +118,7 @@ func TestSessionsOpenedInAPauseGetPastASmallBacklog(t *testing.T) {
 			g := createGuest(t, c, "box")
 			c.RunSim("vm", "exec", g.name, "--", "sh", "-c", "echo "+test.synCookies+" >/proc/sys/net/ipv4/tcp_syncookies")
 			controlSocket(t, g.listener, func(descriptor int) error { return unix.Listen(descriptor, backlog) })
-			go serveGreetings(g.listener)
+			go serveGreetings(g.listener, max(test.acceptInterval, time.Millisecond))
 			openWithForward(t, c, g.name)
 			dialer := c.NewClient(client.Options{})
 			waitForResume := pauseGuest(t, c, g, 3*time.Second)
@@ -131,8 +135,8 @@ func TestSessionsOpenedInAPauseGetPastASmallBacklog(t *testing.T) {
 			endTime := time.Now()
 			stall := endTime.Sub(waitForResume())
 			t.Logf("the last session ended %s after the resume", stall)
-			if len(failures) > 0 || stall > maxStall {
-				t.Errorf("%d sessions failed, expected all to succeed within %s: %v", len(failures), maxStall, errors.Join(failures...))
+			if limit := maxStall + sessionCount*test.acceptInterval; len(failures) > 0 || stall > limit {
+				t.Errorf("%d sessions failed, expected all to succeed within %s: %v", len(failures), limit, errors.Join(failures...))
 			}
 		})
 	}
