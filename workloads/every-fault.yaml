@@ -4,7 +4,7 @@ description: The smoke fleet under every fault type. Checks the promises only. P
 seed: 505
 resources: {machine_count: 1, cores_per_machine: 2, memory_gib_per_machine: 4, file_descriptors_per_process: 20000, wall_time_limit_s: 120}
 timeline:
-  ramp_up_s: 15
+  ramp_up_s: 4
   phases:
   - {name: storm, duration_s: 10, migrations_per_minute: 300, evacuation_fraction: 0.7, evacuating_host_count: 1}
   - {name: faults, duration_s: 56, migrations_per_minute: 200, evacuation_fraction: 0.7, evacuating_host_count: 1}

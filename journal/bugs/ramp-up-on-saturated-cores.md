@@ -7,3 +7,5 @@
 **Fix.** The ramp-up takes 15 s instead of 4, which is 100 sessions a second. No limit or fault has changed. The other small workloads keep their short ramp-ups, and may fail in the same way on such a machine.
 
 **Test.** The same test.
+
+**Undone.** A later review found that a lighter load had answered a failure. `test/published` now runs without another package beside it, so the ramp-up takes 4 s again.
