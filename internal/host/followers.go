@@ -48,6 +48,10 @@ func (agent *Agent) restoreFollowers(ctx context.Context, config Config, credent
 		}
 	}
 	exited, err := agent.followers.RestoreFollowers()
+	// A guest may have left under its offer while no agent ran.
+	for id, destination := range agent.followers.ListOffers() {
+		agent.goroutines.Go(func() { agent.domains.DeliverOfferedConnections(id, 0, destination, agent.state.PeekConnections(id)) })
+	}
 	if err == nil && config.Libvirt {
 		agent.followers.MaintainHostChains()
 		agent.goroutines.Go(func() { agent.followers.RecordRanges(record) })
@@ -142,6 +146,8 @@ func (agent followerAgent) SendConnections(id model.VMID, destination model.Host
 	if len(connections) == 0 {
 		return
 	}
+	epoch := agent.GetEntry(id).Location.Epoch
+	agent.goroutines.Go(func() { agent.domains.DeliverOfferedConnections(id, epoch, destination, connections) })
 	agent.goroutines.Go(func() {
 		for _, delay := range []time.Duration{0, 100 * time.Millisecond, time.Second} {
 			if !wait.Sleep(agent.ctx, delay) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -124,12 +125,7 @@ func (s *scenario) testConnectionAfterOffer(t *testing.T) {
 	source.switchOver(t, "completed")
 	s.guest = destination
 	s.startGateways(t)
-	harness.WaitUntil(t, waitTimeout, func() error {
-		if count := s.countGatewayConnections(t); count != "0" {
-			return fmt.Errorf("the guest has %s connections from gateways that were killed", count)
-		}
-		return nil
-	})
+	s.waitUntilGuestIsReset(t)
 	killProcess(t, source.pid)
 }
 
@@ -144,4 +140,45 @@ func (s *scenario) testOtherProcessOnTheSource(t *testing.T) {
 			t.Fatalf("the role of another guest is %q after the owner's exit, expected unplaced", role)
 		}
 	}
+}
+
+// TestConnectionAfterTheOfferOutlastsAnAgent is testConnectionAfterOffer while one of the agents is down.
+func TestConnectionAfterTheOfferOutlastsAnAgent(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t)
+	migrateWithoutAgent := func(t *testing.T, isSourceDown bool) {
+		source, destination := s.guest, s.guest.prepareMigration(t, faultNone)
+		s.startShellSession(t)
+		time.Sleep(time.Second) // The delayed ACKs leave before the blackout.
+		down := destination.host
+		if isSourceDown {
+			down = source.host
+		}
+		endProcess(t, down.agentPID, syscall.SIGTERM)
+		source.startBlackout(t, destination)
+		for _, pid := range s.gatewayPIDs {
+			killProcess(t, pid)
+		}
+		source.switchOver(t, "completed")
+		s.guest = destination
+		killProcess(t, source.pid)
+		time.Sleep(1500 * time.Millisecond) // The source's unconfirmed lists have ended.
+		down.startAgent(t)
+		s.startGateways(t)
+		s.waitUntilGuestIsReset(t)
+	}
+	runSteps(t, []step{
+		{"destination", func(t *testing.T) { migrateWithoutAgent(t, false) }},
+		{"source", func(t *testing.T) { migrateWithoutAgent(t, true) }},
+	})
+}
+
+func (s *scenario) waitUntilGuestIsReset(t *testing.T) {
+	t.Helper()
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if count := s.countGatewayConnections(t); count != "0" {
+			return fmt.Errorf("the guest has %s connections from gateways that were killed", count)
+		}
+		return nil
+	})
 }

@@ -9,11 +9,14 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/mesh"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/qemu"
 	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
@@ -106,10 +109,31 @@ func (manager *Manager) deliverConnections(delivery *connectionDelivery, host mo
 	return peer != nil && peer.Name == host.Name && delivery.sendRound(manager.ctx, func(part *ovgatev1.DomainConnections) { manager.sendConnectionPart(peer, part) })
 }
 
+// DeliverOfferedConnections is the delivery for a plain QEMU guest, which has stopped here under an offer to destination.
+// It returns once that host runs the guest and has them, or the offer is no longer the VM's last event here.
+func (manager *Manager) DeliverOfferedConnections(id model.VMID, epoch model.Epoch, destination model.Host, connections []byte) {
+	left := exit{vm: id, record: &ovgatev1.QEMURecord{}, time: time.Now()}
+	delivery := newConnectionDelivery(&manager.unconfirmed, left, connections)
+	defer delivery.cancelRequests()
+	for wait.Sleep(manager.ctx, left.getWatchInterval()) && time.Since(left.time) < deliveryTimeout {
+		record, entry := manager.Followers.FindRecord(id), manager.Agent.GetEntry(id)
+		isCurrent := record.GetDomain() == nil && wire.DecodeHost(record.GetDestination()) == destination &&
+			entry.Role != placement.RoleRunning && entry.Location.Epoch <= epoch
+		if !isCurrent || manager.deliverConnections(delivery, destination) {
+			return
+		}
+	}
+}
+
 // addFinalConnections takes a part of a connectionDelivery. The run's ID shows that sender has had the domain, however
-// many migrations ago. The VM's chain does not, since a placement replaces the earlier grants.
+// many migrations ago. The VM's chain does not, since a placement replaces the earlier grants. A plain guest has only its offer.
 func (manager *Manager) addFinalConnections(sender *mesh.Peer, follower *qemu.Follower, part *ovgatev1.DomainConnections) error {
-	if len(part.RunId) == 0 || !bytes.Equal(part.RunId, follower.GetRecord().Domain.GetRunId()) {
+	if record, offer := follower.GetRecord(), new(ovgatev1.Transfer); record.Domain == nil {
+		isRunning := manager.Agent.GetEntry(follower.ID).Role == placement.RoleRunning
+		if !isRunning || proto.Unmarshal(record.ReceivedOffer, offer) != nil || offer.Source.GetName() != sender.Name {
+			return fmt.Errorf("VM %s has not arrived from the sender", follower.ID)
+		}
+	} else if len(part.RunId) == 0 || !bytes.Equal(part.RunId, record.Domain.RunId) {
 		return fmt.Errorf("the connections of VM %s name another run", follower.ID)
 	}
 	if err := follower.AddConnections(slices.Concat(part.Connections, part.Fences), false); err != nil {

@@ -3,6 +3,8 @@ package qemu
 import (
 	"bytes"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -73,6 +75,20 @@ func (set *Set) FindRecord(id model.VMID) *ovgatev1.QEMURecord {
 		return left.record
 	}
 	return nil
+}
+
+// ListOffers returns the destination of each VM for which FindRecord has an offer.
+func (set *Set) ListOffers() map[model.VMID]model.Host {
+	set.mutex.Lock()
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(set.byID)), maps.Keys(set.departures))
+	set.mutex.Unlock()
+	offers := map[model.VMID]model.Host{}
+	for _, id := range ids {
+		if destination := set.FindRecord(id).GetDestination(); destination != nil {
+			offers[id] = wire.DecodeHost(destination)
+		}
+	}
+	return offers
 }
 
 // WithdrawAfterExit is Follower.Withdraw for a VM whose process has exited.
