@@ -159,6 +159,8 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 		if fastPath, err = fastpath.Open(config.FastPathDevice, socket.Endpoint()); err != nil {
 			return daemon.WrapSettingError("fast-path-device", err)
 		}
+	} else if err := fastpath.DeleteStaleDevices(socket.Endpoint()); err != nil {
+		agent.logger.Warn("devices of an earlier agent's fast path may remain", "error", err)
 	}
 	agent.plane = datapath.New(datapath.Config{
 		FastPath:   fastPath,

@@ -101,14 +101,7 @@ func TestFastPathThroughAgentCrash(t *testing.T) {
 	session := bed.guest.Open(bed.newClient(client.Options{}))
 	bed.waitForFastPath("host-0", session)
 
-	sendSignal(t, bed.daemons["host-0"].Process.Pid, syscall.SIGKILL)
-	harness.WaitUntil(t, duplex.Timeout, func() error {
-		if listing := bed.requireSuccess(bed.newCommand("host-0", "ss", "--no-header", "--udp", "--all")); listing != "" {
-			return fmt.Errorf("the agent still has the sockets %q", listing)
-		}
-		return nil
-	})
-	bed.waitForFastPathDevices(1)
+	bed.killAgent()
 	bed.startHost("host-0", machineAddresses["host-0"])
 	bed.waitForFastPathDevices(0)
 	harness.WaitUntil(t, duplex.Timeout, func() error {
@@ -119,5 +112,26 @@ func TestFastPathThroughAgentCrash(t *testing.T) {
 	duplex.RequireClose(t, session)
 
 	sendSignal(t, bed.daemons["host-0"].Process.Pid, syscall.SIGTERM)
+	bed.waitForFastPathDevices(0)
+}
+
+func (bed *testbed) killAgent() {
+	sendSignal(bed.t, bed.daemons["host-0"].Process.Pid, syscall.SIGKILL)
+	harness.WaitUntil(bed.t, duplex.Timeout, func() error {
+		if listing := bed.requireSuccess(bed.newCommand("host-0", "ss", "--no-header", "--udp", "--all")); listing != "" {
+			return fmt.Errorf("the agent still has the sockets %q", listing)
+		}
+		return nil
+	})
+	bed.waitForFastPathDevices(1)
+}
+
+func TestAgentWithoutFastPathDeletesTheDevicesOfACrash(t *testing.T) {
+	t.Parallel()
+	bed := startFastPathTestbed(t)
+	bed.waitForFastPath("host-0", bed.guest.Open(bed.newClient(client.Options{})))
+	bed.killAgent()
+	bed.hostFlags = nil
+	bed.startHost("host-0", machineAddresses["host-0"])
 	bed.waitForFastPathDevices(0)
 }

@@ -72,6 +72,11 @@ func (path *Path) getNamePrefix() string {
 
 const outerSuffix, innerSuffix = "o", "i"
 
+// DeleteStaleDevices serves an agent without a Path, whose tunnel socket is at local.
+func DeleteStaleDevices(local netip.AddrPort) error {
+	return (&Path{local: local}).deleteStaleDevices()
+}
+
 // deleteStaleDevices deletes those that a crash has left.
 func (path *Path) deleteStaleDevices() error {
 	devices, err := netlink.LinkList()
