@@ -266,6 +266,9 @@ func (next *successor) handOver(ctx context.Context, listeners *sockets, publicL
 		if err := next.queueMessage(&ovgatev1.ReplacementMessage{Body: &ovgatev1.ReplacementMessage_Handshakes{Handshakes: inc.public.ExportHandshakes()}}, -1); err != nil {
 			return err
 		}
+		if err := next.queueMessage(&ovgatev1.ReplacementMessage{Body: &ovgatev1.ReplacementMessage_Cookies{Cookies: inc.public.ExportCookies()}}, -1); err != nil {
+			return err
+		}
 	}
 	// The plan precedes the drain, which would otherwise end the sessions of sleeping clients.
 	inc.planner.setPlan(planReplacement, transferPlan{quotas: map[model.IncarnationID]int{next.id: math.MaxInt32}}, inc.getTime())

@@ -334,6 +334,8 @@ func (inc *incarnation) receiveStores() error {
 			return err
 		case len(message.GetHandshakes()) > 0 && inc.public != nil:
 			inc.public.ImportHandshakes(message.GetHandshakes())
+		case len(message.GetCookies()) > 0 && inc.public != nil:
+			inc.public.ImportCookies(message.GetCookies())
 		case message.GetReplica() != nil:
 			if err := inc.importReplica(message.GetReplica()); err != nil {
 				return err

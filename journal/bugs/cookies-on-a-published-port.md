@@ -22,6 +22,15 @@ The first version sent them after 1, 2, 4 and 8 s. The independent test of this 
 
 **Cost.** One system call for each connection, about 3 MB, and up to three more packets for a forged SYN. The time was not measured.
 
-**What remains.** During the bypass of a flood the gateway sees no SYN, so Linux 6.1 can still drop first bytes, as on any server. The tables keep 65,536 to 131,072 connections each, and do not pass an upgrade in place.
+**What remains.** During the bypass of a flood the gateway sees no SYN, so Linux 6.1 can still drop first bytes, as on any server. A shifted cookie differs from a true one only in its MSS, and each of the four values is some client's. The tables keep 65,536 to 131,072 connections each. An upgrade in place passes on the table of connections, after the quarter of a second in which both processes accept. `public.TestSuccessorRefusesACookieOfItsPredecessor` checks that.
+
+No time of the tickle is safe, because a client whose request was lost and one that waits for a greeting have shown the same packets, and an outage can end just before it. These ways to end that reset were examined, and none was built:
+
+| Option | Why not |
+| --- | --- |
+| Repeat the SYN, so that the kernel repeats its SYN-ACK | A connected client answers that like the tickle. |
+| Drop the wrong answers in the listener's filter | It would need each client's sequence number. A classic filter has room for some hundred, and an eBPF map needs a further capability. |
+| Precede the tickle with ICMP errors, which make Linux retransmit first | It helps only Linux, fails clients with `IP_RECVERR`, and multiplies the packets for a forged SYN. |
+| No tickle | Thousands of clients hang without a reset. |
 
 **Tests.** `published.TestConnectionsFromSYNCookies` and `public.TestCookieMustBeginAtItsSYNAndComeOnce`. The lost first byte needs Linux 6.1. There the tester's script found no wrong stream among 600 after the fix, in one run.

@@ -8,6 +8,6 @@
 
 **Fix.** An exit by a save or a snapshot has its own cause, which is never a leftover's.
 
-**What remains.** By the code, `virsh dump --crash` of a suspended domain still waits, since its exit is reported like a crash of QEMU.
+**What remains.** By the code, `virsh dump --crash` of a suspended domain still waits, since its exit is reported like a crash of QEMU. libvirt's event tells the two apart, but that is not used: unlike a save, a dump with `--memory-only` needs no migration, so it may also end a leftover copy, and the stop would then end a VM that runs elsewhere.
 
 **Test.** `TestSaveOfASuspendedDomainStopsItsVM`.

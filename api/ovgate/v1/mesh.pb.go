@@ -1961,7 +1961,7 @@ type DomainConnections struct {
 	// Package conntrack defines the encoding.
 	Connections []byte `protobuf:"bytes,2,opt,name=connections,proto3" json:"connections,omitempty"`
 	First       bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
-	// From a former host of a libvirt domain: the domain's run, and a nonzero request_id. The host that runs the VM
+	// From a former host of a guest: a nonzero request_id, and the run of a libvirt domain. The host that runs the VM
 	// confirms the part with a DomainConnections that has only that number, as receipt_id.
 	RunId     []byte `protobuf:"bytes,4,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	RequestId uint64 `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`

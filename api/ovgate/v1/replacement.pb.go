@@ -103,6 +103,7 @@ type ReplacementMessage struct {
 	//	*ReplacementMessage_Handshakes
 	//	*ReplacementMessage_ClosedListeners
 	//	*ReplacementMessage_AwaitedSession
+	//	*ReplacementMessage_Cookies
 	Body          isReplacementMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -244,6 +245,15 @@ func (x *ReplacementMessage) GetAwaitedSession() uint64 {
 	return 0
 }
 
+func (x *ReplacementMessage) GetCookies() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*ReplacementMessage_Cookies); ok {
+			return x.Cookies
+		}
+	}
+	return nil
+}
+
 type isReplacementMessage_Body interface {
 	isReplacementMessage_Body()
 }
@@ -296,6 +306,11 @@ type ReplacementMessage_AwaitedSession struct {
 	AwaitedSession uint64 `protobuf:"fixed64,11,opt,name=awaited_session,json=awaitedSession,proto3,oneof"`
 }
 
+type ReplacementMessage_Cookies struct {
+	// Follows handshakes: the tuple and the initial sequence number of each recent connection from a SYN cookie.
+	Cookies []byte `protobuf:"bytes,20,opt,name=cookies,proto3,oneof"`
+}
+
 func (*ReplacementMessage_Refusal) isReplacementMessage_Body() {}
 
 func (*ReplacementMessage_Offer) isReplacementMessage_Body() {}
@@ -317,6 +332,8 @@ func (*ReplacementMessage_Handshakes) isReplacementMessage_Body() {}
 func (*ReplacementMessage_ClosedListeners) isReplacementMessage_Body() {}
 
 func (*ReplacementMessage_AwaitedSession) isReplacementMessage_Body() {}
+
+func (*ReplacementMessage_Cookies) isReplacementMessage_Body() {}
 
 // ReplacementOffer has these descriptors: the Unix listener, the client port for TCP and for UDP, the
 // metrics listener, and the two ends of a pipe that every process of the service holds until it exits.
@@ -675,7 +692,7 @@ var File_ovgate_v1_replacement_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_replacement_proto_rawDesc = "" +
 	"\n" +
-	"\x1bovgate/v1/replacement.proto\x12\tovgate.v1\x1a\x18ovgate/v1/transfer.proto\"\xe3\x04\n" +
+	"\x1bovgate/v1/replacement.proto\x12\tovgate.v1\x1a\x18ovgate/v1/transfer.proto\"\xff\x04\n" +
 	"\x12ReplacementMessage\x12\x1a\n" +
 	"\arefusal\x18\x01 \x01(\tH\x00R\arefusal\x123\n" +
 	"\x05offer\x18\x02 \x01(\v2\x1b.ovgate.v1.ReplacementOfferH\x00R\x05offer\x129\n" +
@@ -690,7 +707,8 @@ const file_ovgate_v1_replacement_proto_rawDesc = "" +
 	"handshakes\x12L\n" +
 	"\x10closed_listeners\x18\n" +
 	" \x01(\v2\x1f.ovgate.v1.ReplacementListenersH\x00R\x0fclosedListeners\x12)\n" +
-	"\x0fawaited_session\x18\v \x01(\x06H\x00R\x0eawaitedSessionB\x06\n" +
+	"\x0fawaited_session\x18\v \x01(\x06H\x00R\x0eawaitedSession\x12\x1a\n" +
+	"\acookies\x18\x14 \x01(\fH\x00R\acookiesB\x06\n" +
 	"\x04body\"\xa2\x02\n" +
 	"\x10ReplacementOffer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
@@ -783,6 +801,7 @@ func file_ovgate_v1_replacement_proto_init() {
 		(*ReplacementMessage_Handshakes)(nil),
 		(*ReplacementMessage_ClosedListeners)(nil),
 		(*ReplacementMessage_AwaitedSession)(nil),
+		(*ReplacementMessage_Cookies)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,6 +1,8 @@
 package public
 
 import (
+	"encoding/binary"
+	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -69,6 +71,32 @@ func (guard *cookieGuard) admitCookie(t tuple, sequence uint32, now time.Duratio
 	guard.admitted.setSequence(t, sequence, now)
 	expected, isKnown := guard.released.getSequence(t)
 	return !isKnown || sequence == expected || sequence-expected > maxCookieShift
+}
+
+// cookieRecordSize is that of a tuple and its big-endian initial sequence number.
+const cookieRecordSize = len(tuple{}) + 4
+
+// ExportCookies returns the connections from cookies that this process has seen, with the older generation first.
+func (server *Server) ExportCookies() (encoded []byte) {
+	guard := &server.cookies
+	guard.mutex.Lock()
+	defer guard.mutex.Unlock()
+	for _, generation := range slices.Backward(guard.admitted.generations[:]) {
+		for t, sequence := range generation {
+			encoded = binary.BigEndian.AppendUint32(append(encoded, t[:]...), sequence)
+		}
+	}
+	return encoded
+}
+
+// ImportCookies takes a result of the predecessor's ExportCookies, because the listeners still accept those cookies.
+func (server *Server) ImportCookies(encoded []byte) {
+	guard, now := &server.cookies, server.config.GetTime()
+	guard.mutex.Lock()
+	defer guard.mutex.Unlock()
+	for ; len(encoded) >= cookieRecordSize; encoded = encoded[cookieRecordSize:] {
+		guard.admitted.setSequence(tuple(encoded), binary.BigEndian.Uint32(encoded[len(tuple{}):]), now)
+	}
 }
 
 // verifyCookie reports false for a connection that may give the guest wrong bytes.

@@ -3,6 +3,7 @@ package public
 import (
 	"math"
 	"testing"
+	"time"
 )
 
 func TestCookieMustBeginAtItsSYNAndComeOnce(t *testing.T) {
@@ -30,5 +31,16 @@ func TestSequenceTableIsBounded(t *testing.T) {
 	}
 	if count := len(table.generations[0]) + len(table.generations[1]); count != 2*maxSequenceCount {
 		t.Errorf("the table has %d tuples, expected %d", count, 2*maxSequenceCount)
+	}
+}
+
+func TestSuccessorRefusesACookieOfItsPredecessor(t *testing.T) {
+	var predecessor, successor Server
+	successor.config.GetTime = func() time.Duration { return time.Second }
+	client := newTuple([4]byte{192, 0, 2, 1}, 1000, 80)
+	predecessor.cookies.admitCookie(client, 77, 0)
+	successor.ImportCookies(predecessor.ExportCookies())
+	if successor.cookies.admitCookie(client, 77, time.Second) {
+		t.Error("the successor has admitted the same connection again")
 	}
 }
