@@ -31,6 +31,7 @@ type brokerBackoff struct {
 	expectsStampede bool
 	// slowHandshakeAt is 0, or the end of the last TCP handshake whose SYN was delayed or repeated.
 	slowHandshakeAt time.Duration
+	route           brokerRoute
 }
 
 // getBrokerBackoff returns the time until the next request for tickets may start.
@@ -110,6 +111,8 @@ func (pacer *pacer) endBackoffWait() {
 // probeBrokers returns the time until its next call, or 0 if a request for tickets may start. A random wait would leave the brokers'
 // links idle at the end of a stampede. So a datagram's prompt answer ends it, and the clients dial as fast as a queue drains.
 func (client *Client) probeBrokers(ctx context.Context) (delay time.Duration) {
+	client.loadBackoff()
+	client.checkBackoffRoute()
 	delay, isDue := client.options.pacer.takeProbe()
 	if !isDue {
 		return delay
@@ -135,6 +138,28 @@ func (client *Client) probeBrokers(ctx context.Context) (delay time.Duration) {
 	case <-ctx.Done():
 	}
 	return delay
+}
+
+// waitForRetry returns after delay, or at the end of ctx. If followsBackoff is set, it also
+// returns once a new route or the answer to another request has ended the backoff.
+func (client *Client) waitForRetry(ctx context.Context, delay time.Duration, followsBackoff bool) {
+	var checks <-chan time.Time
+	if followsBackoff {
+		checks = time.Tick(routeCheckInterval)
+	}
+	for timeout := time.After(delay); ; {
+		select {
+		case <-timeout:
+			return
+		case <-ctx.Done():
+			return
+		case <-checks:
+		}
+		client.checkBackoffRoute()
+		if _, isActive := client.options.pacer.getBrokerBackoff(); !isActive {
+			return
+		}
+	}
 }
 
 func (pacer *pacer) clearBrokerBackoff() {

@@ -81,6 +81,8 @@ type Error struct {
 
 	// acceptsWait is set if the refusing broker offers to report the return of the VM's host.
 	acceptsWait bool
+	// isBackoff is set if the backoff from the brokers has prevented the request.
+	isBackoff bool
 }
 
 func (err *Error) Error() string {

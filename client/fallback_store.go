@@ -16,12 +16,16 @@ import (
 // In that time the client would not learn that the ticket's gateway has been removed.
 const fallbackRetention = 2 * time.Minute
 
-// fallbackStore holds encoded fallback tickets for fallbackRetention. A key may have several.
+// fallbackStore holds encoded fallback tickets and backoffs for fallbackRetention. A key may have several.
 type fallbackStore interface {
 	// addEntry retains encoded.
 	addEntry(key string, encoded []byte) error
 	// takeEntry removes and returns one entry, or returns nil.
 	takeEntry(key string) []byte
+	// replaceEntry makes encoded, which it retains, the only entry of key. nil deletes that entry.
+	replaceEntry(key string, encoded []byte) error
+	// readEntry returns the entry from replaceEntry, which may have expired, or nil.
+	readEntry(key string) []byte
 }
 
 func (options Options) newFallbackStore() fallbackStore {
@@ -39,8 +43,8 @@ func isFallbackExpired(storedAt time.Time) bool {
 	return time.Since(storedAt.Round(0)).Abs() > fallbackRetention
 }
 
-// FallbackCache holds the fallback tickets of lost sessions in memory. The zero value is ready for
-// concurrent use by any number of Clients.
+// FallbackCache holds the fallback tickets of lost sessions and the backoff from the brokers in memory.
+// The zero value is ready for concurrent use by any number of Clients.
 type FallbackCache struct {
 	mutex   sync.Mutex
 	entries map[string][]fallbackEntry // oldest first
@@ -55,6 +59,30 @@ type fallbackEntry struct {
 func (cache *FallbackCache) addEntry(key string, encoded []byte) error {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
+	cache.appendEntry(key, encoded)
+	return nil
+}
+
+func (cache *FallbackCache) replaceEntry(key string, encoded []byte) error {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if delete(cache.entries, key); encoded != nil {
+		cache.appendEntry(key, encoded)
+	}
+	return nil
+}
+
+func (cache *FallbackCache) readEntry(key string) []byte {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if entries := cache.entries[key]; len(entries) > 0 {
+		return entries[0].encoded
+	}
+	return nil
+}
+
+// appendEntry requires the mutex.
+func (cache *FallbackCache) appendEntry(key string, encoded []byte) {
 	if cache.entries == nil {
 		cache.entries = map[string][]fallbackEntry{}
 	}
@@ -63,7 +91,6 @@ func (cache *FallbackCache) addEntry(key string, encoded []byte) error {
 		maps.DeleteFunc(cache.entries, func(_ string, entries []fallbackEntry) bool { return !hasCurrentEntry(entries) })
 	}
 	cache.entries[key] = append(cache.entries[key], fallbackEntry{encoded: encoded, storedAt: time.Now()})
-	return nil
 }
 
 func hasCurrentEntry(entries []fallbackEntry) bool {
@@ -90,10 +117,23 @@ func (cache *FallbackCache) takeEntry(key string) []byte {
 type fallbackDirectory string
 
 func (directory fallbackDirectory) addEntry(key string, encoded []byte) error {
+	return directory.replaceEntry(key+"-"+rand.Text(), encoded)
+}
+
+func (directory fallbackDirectory) replaceEntry(key string, encoded []byte) error {
+	path := filepath.Join(string(directory), key)
+	if encoded == nil {
+		return os.RemoveAll(path)
+	}
 	if err := os.MkdirAll(string(directory), 0o700); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(string(directory), key+"-"+rand.Text()), encoded, 0o600)
+	return os.WriteFile(path, encoded, 0o600)
+}
+
+func (directory fallbackDirectory) readEntry(key string) []byte {
+	encoded, _ := sizelimit.ReadFile(filepath.Join(string(directory), key)) // It exists only after a stampede.
+	return encoded
 }
 
 func (directory fallbackDirectory) takeEntry(key string) []byte {

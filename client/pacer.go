@@ -87,7 +87,9 @@ func (pacer *pacer) recordLatencyWithLimit(endpoint string, latency, limit time.
 	pacer.newestSample.update(latency, maxLatency, now)
 	sample, isKnown := pacer.samples[endpoint]
 	if !isKnown {
-		maps.DeleteFunc(pacer.samples, func(_ string, other latencySample) bool { return now-other.answeredAt >= latencyDecayFactor*max(other.latency, maxLatency) })
+		maps.DeleteFunc(pacer.samples, func(_ string, other latencySample) bool {
+			return now-other.answeredAt >= latencyDecayFactor*max(other.latency, maxLatency)
+		})
 	}
 	sample.update(latency, limit, now)
 	pacer.samples[endpoint] = sample

@@ -94,6 +94,8 @@ type target struct {
 	isPublished bool
 	// fallbacks stands for the user's state directory.
 	fallbacks *client.FallbackCache
+	// retries is nil if the user makes only one attempt.
+	retries retryRecorder
 }
 
 // resolveTarget returns the destination for a session that prefers the VM at index, which may be

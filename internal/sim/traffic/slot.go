@@ -108,20 +108,16 @@ func (current *lifetime) attemptConnection(scheduledTime int64) {
 		current.scheduleRetry()
 		return
 	}
-	id := record.SessionID{Slot: slot.number, Generation: slot.attemptCount.Add(1)}
-	attempt := record.Attempt{
-		Purpose: slot.purpose, Kind: slot.Kind, IsRetry: current.isRetry,
-		ScheduledTime: scheduledTime, CloseTime: current.closeTime, Tenant: destination.tenant, Target: destination.name,
-	}
-	connection := worker.dialSession(id, destination, &attempt)
+	attempts := &attemptSeries{lifetime: current, destination: destination}
+	connection := attempts.dialSession(scheduledTime)
 	if connection == nil {
 		current.scheduleRetry()
 		return
 	}
 	current.retryCount = 0
 	end := newClientEndpoint(worker.environment, opening{
-		Version: wireVersion, Session: id, Kind: int32(slot.Kind), CloseMode: current.closeMode,
-		CloseTime: current.closeTime, StopTime: worker.timeline.Stop, Identity: newIdentity(destination.tenant, attempt.VM),
+		Version: wireVersion, Session: attempts.id, Kind: int32(slot.Kind), CloseMode: current.closeMode,
+		CloseTime: current.closeTime, StopTime: worker.timeline.Stop, Identity: newIdentity(destination.tenant, attempts.attempt.VM),
 	})
 	worker.runSession(connection, end, func(ending record.EventType) {
 		if ending == record.EventReset {
@@ -137,16 +133,20 @@ func (current *lifetime) scheduleRetry() {
 	worker := current.slot.worker
 	policy := worker.Sessions.Reconnect
 	retryTime := monotime.Now() + int64(drawRetryDelay(policy, &current.retryCount, current.generator.getRandom()))
-	lastTime := current.closeTime
-	if current.closeMode == closeVerification {
-		lastTime = worker.timeline.End
-	}
-	if policy == (workload.Reconnect{}) || retryTime >= lastTime {
+	if !current.mayRetry(retryTime) {
 		worker.pendingCount.Add(-1)
 		return
 	}
 	current.isRetry = true
 	alarm.New(func() { current.attemptConnection(retryTime) }).Set(retryTime)
+}
+
+func (current *lifetime) mayRetry(retryTime int64) bool {
+	worker, lastTime := current.slot.worker, current.closeTime
+	if current.closeMode == closeVerification {
+		lastTime = worker.timeline.End
+	}
+	return worker.Sessions.Reconnect != (workload.Reconnect{}) && retryTime < lastTime
 }
 
 // drawRetryDelay advances retryCount. Step 0 is the immediate retry, which a client may skip,

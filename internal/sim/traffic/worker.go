@@ -21,7 +21,7 @@ const (
 	maxRampMargin = 250 * time.Millisecond
 )
 
-// dialFunction makes one connection attempt and describes its result in attempt.
+// dialFunction makes one connection attempt, or those that destination.retries allows, and describes the current one in attempt.
 type dialFunction func(ctx context.Context, destination target, attempt *record.Attempt) (clientConnection, error)
 
 // worker runs every workerCount-th slot of a workload.
@@ -161,27 +161,6 @@ func (worker *worker) recordUnfinishedSessions(recordEvent func(*endpoint, recor
 		}
 	}
 	worker.hasExpired = true
-}
-
-// dialSession makes and records one attempt. It returns nil if the attempt failed.
-func (worker *worker) dialSession(id record.SessionID, destination target, attempt *record.Attempt) clientConnection {
-	worker.dialMutex.RLock()
-	defer worker.dialMutex.RUnlock()
-	if worker.dialContext.Err() != nil {
-		return nil
-	}
-	event := record.Event{Type: record.EventAttempt, Session: id, Side: record.Client, Attempt: attempt}
-	connection, err := worker.dial(worker.dialContext, destination, attempt)
-	if err != nil {
-		worker.failedAttemptCount.Add(1)
-		connection, event.Detail = nil, err.Error()
-		if worker.dialContext.Err() != nil {
-			attempt.Code = record.CodeUnfinished
-		}
-	}
-	event.Time = monotime.Now()
-	worker.records.WriteEvent(event)
-	return connection
 }
 
 // runSession starts the transfer and keeps the session registered under its VM until it ends.

@@ -1,0 +1,24 @@
+# Repeated commands keep the brokers' links saturated after a zone's loss
+
+**Found by** the [rehearsal with 280,000 sessions](../fleet-scale.md#the-rehearsal-280000-sessions-lose-a-zone). The independent test of the clients found that a new route did not end the backoff of a `Client` without a session.
+
+**Cause.** The backoff from the brokers was in memory. `ovgate connect` gives up after 10 s, and its next run started as if the links were idle. Only an open session's connection had its route watched.
+
+**Fix.** A backoff whose limit shows a stampede is stored beside the fallback tickets, and a `Client` loads it at its first `Dial`. It then sends one datagram to a broker at once, and a prompt answer ends the wait. A broker's answer deletes the entry. Each backoff has the source address of the route to a broker, and ends when that changes, also while a dial waits.
+
+The backoff of a mere silence, and the expectation of a stampede after a gateway's crash, are not stored. They would delay the hedge of a user's next command from 0.3 to 3 s without any evidence of congestion.
+
+1,500 users made each dial with a new `Client`, on brokers' links that need 10 s for them. One run each:
+
+| Queue | Before | After |
+| --- | --- | --- |
+| 2 s | 75 s | 40 s |
+| 10 s | | None had reconnected after 90 s |
+
+**The simulator** called `DialOnce`, which has no backoff, and ignored a server's retry delay. It now calls `Dial` with a new `Client`, as `ovgate connect` does. `Dial` reports each of its attempts through package `dialtrace`, and each gets its own record, so that a retry hides no refusal from the checks. The route watcher stays off there: a simulated address change is that of a NAT, which no client can see in its routes, and the watcher would only shorten that fault.
+
+**Cost.** Behind a proxy, without UDP, or at a round trip of over 230 ms, no probe ends the wait. A command then waits for up to 30 s from the last failed request of a stampede, and fails if that exceeds its `--connect-timeout`.
+
+**Left.** In a queue of over 4 s, no request sees a sign of a stampede, so the limit falls to 2 s. By arithmetic even the limit of 30 s would not drain that link, because each abandoned connection draws repeated SYN-ACKs and RSTs. The next thing to try is to send no request while probes are late, where datagrams have passed.
+
+**Tests.** `client.TestBackoffOutlastsItsClient` (about 870 connections in an hour if the entry is lost, at most 600 with it), `TestStateDirectoryKeepsTheBackoffUntilABrokerAnswers`, `TestStoredBackoffEndsWithAPromptProbe`, `TestNewRouteEndsTheBackoffWithoutASession`, `TestInvalidStoredBackoffDelaysNoDial` and `traffic.TestEachAttemptOfADialIsRecorded`.
