@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"io"
 	"os"
@@ -116,7 +117,9 @@ func TestEndOfAFailedDialIsRepeated(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			fleet.startDial(ctx, fleet.conn.client)
-			switch leg := gateway.acceptMessage(frame.TypeOpen, &ovgatev1.Open{}); name {
+			var open ovgatev1.Open
+			leg := gateway.acceptMessage(frame.TypeOpen, &open)
+			switch fleet.key = (*[ed25519.PublicKeySize]byte)(open.AttachKey); name {
 			case "cancelled":
 				cancel()
 			case "reset":

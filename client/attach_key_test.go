@@ -21,7 +21,7 @@ func TestAttachKeyIsGeneratedBeforeTheFirstDial(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	nextKey := generateAttachKey()
 	cryptotest.SetGlobalRandom(t, 1)
-	if client.getAttachKey().Equal(nextKey) {
-		t.Fatal("getAttachKey generated the key at its first call after New, which delays the first session")
+	if client.takeAttachKey().Equal(nextKey) {
+		t.Fatal("takeAttachKey generated the key at its first call after New, which delays the first session")
 	}
 }

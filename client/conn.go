@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/ed25519"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -48,6 +49,8 @@ type Conn struct {
 	done            chan struct{}
 	fallback        *heldFallback // may be nil
 	handshakeTime   time.Duration // of TCP and TLS
+	// attachKey proves the session's ownership, and never leaves the process. Only gateways that were given the session know its public key.
+	attachKey ed25519.PrivateKey
 	// clientAddress is Opened.ClientAddress, unless the session can reattach.
 	clientAddress string
 

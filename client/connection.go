@@ -60,6 +60,8 @@ type connection struct {
 	// peer is nil for a session's first connection. attach is set before the receiving goroutine starts, until the answer.
 	peer   *holder
 	attach *ovgatev1.Attach
+	// mayBeRemoved is set in the handshake if only the proof in an Attached frame makes the gateway trustworthy.
+	mayBeRemoved bool
 	// sizer belongs to the flusher.
 	sizer recordSizer
 

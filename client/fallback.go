@@ -95,7 +95,7 @@ type heldFallback struct {
 	latestRevocationUnix int64
 	// handshakeTime is that of the session's own gateway. It is set before the session opens.
 	handshakeTime time.Duration
-	// isOutdated is set once a node has been removed that the ticket's broker did not know of.
+	// isOutdated is set once a node may have been removed that the ticket's broker did not know of.
 	isOutdated atomic.Bool
 }
 

@@ -209,8 +209,14 @@ func (conn *Conn) connectHolder(ctx context.Context, gateway *holder, waitForHan
 		conn.fallback.renewSession(config, gateway.incarnation)
 	}
 	config.ServerName = admission.FormatServerName(conn.admissionHint, frame.FormatAttachName(config.ServerName))
-	config.VerifyConnection = func(state tls.ConnectionState) error { return conn.verifyHolder(ctx, gateway, state) }
-	c := newConnection(conn, socket, config, stateAttaching)
+	var c *connection
+	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		if err = conn.verifyHolder(ctx, gateway, state); err == nil && gateway.name == "" {
+			c.mayBeRemoved, err = conn.verifyNotRemoved(ctx, state, gateway.isFailover)
+		}
+		return err
+	}
+	c = newConnection(conn, socket, config, stateAttaching)
 	// The attempts of many clients lengthen a queue while they run. A dial beyond its timeout is that of a stopped process.
 	extension = max(extension, 2*min(readClock()-dialedAt, attemptTimeout+extension))
 	if err = c.runHandshake(ctx, extension); err != nil {
@@ -245,9 +251,6 @@ func (conn *Conn) verifyHolder(ctx context.Context, expected *holder, state tls.
 	if name := pki.GetIdentity(state.PeerCertificates[0]).Name; expected.name != "" && name != expected.name {
 		return fmt.Errorf("the certificate names gateway %q, expected %q", name, expected.name)
 	}
-	if expected.name == "" {
-		return conn.verifyNotRemoved(ctx, state)
-	}
 	return nil
 }
 
@@ -257,10 +260,13 @@ func (c *connection) sendAttach() error {
 	conn.mutex.Lock()
 	conn.reattachment.counter++
 	attach := &ovgatev1.Attach{SessionId: conn.id, Counter: conn.reattachment.counter, Download: conn.download.State(), Failover: conn.describeFailover(c.peer)}
+	if attach.Failover != nil {
+		conn.removals.addKeyHolder(c.peer.name) // The ticket has the key.
+	}
 	attach.KeepsConnection = conn.reattachment.unanswered.hasCapacity()
 	c.attach, c.statedLimit = attach, conn.download.CreditLimit()
 	conn.mutex.Unlock()
-	if err := frame.SignAttach(attach, c.tls.ConnectionState(), conn.client.getAttachKey()); err != nil {
+	if err := frame.SignAttach(attach, c.tls.ConnectionState(), conn.attachKey); err != nil {
 		return err
 	}
 	encoded, err := frame.AppendMessage(nil, frame.TypeAttach, attach)
@@ -277,7 +283,7 @@ func (c *connection) handleAttached(payload []byte) ([]byte, error) {
 	if err := proto.Unmarshal(payload, &attached); err != nil {
 		return nil, err
 	}
-	publicKey := (*[ed25519.PublicKeySize]byte)(conn.client.getAttachKey().Public().(ed25519.PublicKey))
+	publicKey := (*[ed25519.PublicKeySize]byte)(conn.attachKey.Public().(ed25519.PublicKey))
 	if !hmac.Equal(attached.Proof, frame.ComputeAttachedProof(c.attach, publicKey)) {
 		return nil, errUnproven
 	}
@@ -296,6 +302,7 @@ func (c *connection) handleAttached(payload []byte) ([]byte, error) {
 	if conn.failover != nil {
 		conn.failover.attempt = nil
 	}
+	conn.removals.addKeyHolder(conn.getGatewayName())
 	conn.holder.Store(&holder{name: c.peer.name, incarnation: attached.Incarnation, endpoint: c.peer.endpoint, term: max(c.peer.term, conn.holder.Load().term)})
 	if onReattach := conn.monitor.options.OnReattach; onReattach != nil {
 		go onReattach(conn)

@@ -173,12 +173,13 @@ func (c *connection) handleRedirect(payload []byte) error {
 		c.transport.Close()
 		return nil
 	}
-	if err != nil || successor.term <= conn.holder.Load().term {
-		// The gateway cannot name the holder. Or the transfer to it was abandoned, and its tombstone is from an earlier one.
+	if err != nil || successor.term <= conn.holder.Load().term || c.mayBeRemoved && c.state == stateAttaching {
+		// The gateway cannot name the holder, or is not trusted to. Or the transfer to it was abandoned, and its tombstone is from an earlier one.
 		c.recordFailoverRefusal(nil)
 		conn.mutex.Unlock()
 		return c.abandonAttach(c.getPeerIncarnation())
 	}
+	conn.removals.addKeyHolder(conn.getGatewayName())
 	conn.holder.Store(successor)
 	c.markLost()
 	conn.mutex.Unlock()

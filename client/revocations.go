@@ -6,9 +6,11 @@ import (
 	"crypto/tls"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
 )
 
 // getRevocationPath depends on the CA, because two clusters may have nodes with the same name.
@@ -54,6 +56,14 @@ type removalKnowledge struct {
 	// announcedUnix is the last Witnesses.LatestRevocationUnix, which has had that value since announcedAt.
 	announcedUnix int64
 	announcedAt   time.Duration
+	// keyHolders has the names of the gateways that the session has left, or has given its failover ticket.
+	keyHolders []string
+}
+
+func (known *removalKnowledge) addKeyHolder(name string) {
+	if !slices.Contains(known.keyHolders, name) {
+		known.keyHolders = append(known.keyHolders, name)
+	}
 }
 
 // recordInput keeps a gap in mind, because the input after it may be old, and the announcement may be withheld.
@@ -89,30 +99,65 @@ type removalCheck struct {
 	requestedAt time.Duration
 }
 
+// removalCheckTimeout, with the latency of three round trips, is the wait for a broker whose answer a session can do without.
+const removalCheckTimeout = 300 * time.Millisecond
+
 // verifyNotRemoved takes the verified handshake of a gateway that neither a broker nor a holder has named. Anyone on
 // the client's path can propose such a gateway, and the certificate of a removed one stays valid.
-func (conn *Conn) verifyNotRemoved(ctx context.Context, state tls.ConnectionState) error {
-	client, check := conn.client, conn.client.removals
+//
+// A reattachment must work without a broker. So mayBeRemoved leaves a gateway to the proof in its Attached frame,
+// if it can only have got the session's key while the client was away. A failover would give it that key.
+func (conn *Conn) verifyNotRemoved(ctx context.Context, state tls.ConnectionState, isFailover bool) (mayBeRemoved bool, err error) {
+	client, name := conn.client, pki.GetIdentity(state.PeerCertificates[0]).Name
+	latestUnix := client.getLatestRevocation()
 	conn.mutex.Lock()
-	requiredAt := conn.removals.getRequiredTime(client.getLatestRevocation(), readClockWithSuspension())
+	requiredAt := conn.removals.getRequiredTime(latestUnix, readClockWithSuspension())
+	// A reattachment trusts the holder's name in any case.
+	isProofEnough := !isFailover && conn.removals.announcedUnix <= latestUnix && (name == conn.getGatewayName() || !slices.Contains(conn.removals.keyHolders, name))
 	conn.mutex.Unlock()
 	if requiredAt == 0 {
-		return nil
+		return false, nil
 	}
+	if isProofEnough {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, removalCheckTimeout+3*conn.monitor.getTimeout()/2)
+		defer cancel()
+	}
+	if err = client.updateRevocations(ctx, state, requiredAt); err != nil && !isProofEnough {
+		return false, fmt.Errorf("ask a broker whether the gateway has been removed: %w", err)
+	}
+	if err != nil && conn.fallback != nil {
+		// The gateway could report its own loss, and then take the reconnect.
+		conn.fallback.isOutdated.Store(true)
+	}
+	return err != nil, client.verifier.CheckRevocation(state.PeerCertificates[0])
+}
+
+// updateRevocations returns nil once a broker has answered a request from requiredAt or later.
+func (client *Client) updateRevocations(ctx context.Context, gateway tls.ConnectionState, requiredAt time.Duration) error {
+	check, result := client.removals, make(chan error, 1)
 	select {
 	case check.turn <- struct{}{}:
-		defer func() { <-check.turn }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if startedAt := readClockWithSuspension(); check.requestedAt < requiredAt {
-		// The answer serves the next attempt if this one ends first.
-		if err := client.fetchRevocations(context.WithoutCancel(ctx), state); err != nil {
-			return fmt.Errorf("ask a broker whether the gateway has been removed: %w", err)
+	// The answer serves the next attempt if this one ends first.
+	go func() {
+		defer func() { <-check.turn }()
+		var err error
+		if startedAt := readClockWithSuspension(); check.requestedAt < requiredAt {
+			if err = client.fetchRevocations(context.WithoutCancel(ctx), gateway); err == nil {
+				check.requestedAt = startedAt
+			}
 		}
-		check.requestedAt = startedAt
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return client.verifier.CheckRevocation(state.PeerCertificates[0])
 }
 
 // fetchRevocations needs no token and no quorum. gateway has the replacements of the CA, if there are any.

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"math"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -108,4 +111,79 @@ func TestUnnamedGatewayGetsTheSessionOnlyIfNotRemoved(t *testing.T) {
 			})
 		}
 	}
+}
+
+// moveDuringAGap lets the holder retire while the client is away, and gives the session to successor. No broker answers afterwards.
+func (fleet *fakeFleet) moveDuringAGap(holder, successor *fakeGateway) {
+	fleet.broker.refusal.Store(newRefusal(connect.CodeUnavailable, "starting"))
+	for _, isDown := range []bool{true, false} {
+		for _, gateway := range fleet.gateways {
+			gateway.isDown.Store(isDown)
+		}
+		if isDown {
+			time.Sleep(2 * maxRemovalDelay)
+			holder.issueVerdict(true)
+			successor.trace.Store(frame.TraceHeld)
+		}
+	}
+}
+
+func TestMovedSessionContinuesAfterAGapWithoutABroker(t *testing.T) {
+	for _, isBrokerSilent := range []bool{false, true} {
+		runSubtestInBubble(t, fmt.Sprint("silent_broker_", isBrokerSilent), func(t *testing.T) {
+			var silentAddress atomic.Pointer[string]
+			fleet := newFakeFleetWithOptions(t, 2, Options{FreshBrokerConnection: true, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				if silent := silentAddress.Load(); silent != nil && address == *silent && network == "tcp" {
+					<-ctx.Done()
+				}
+				return dialFake(ctx, network, address)
+			}})
+			if isBrokerSilent {
+				silentAddress.Store(&fleet.broker.address)
+			}
+			fleet.moveDuringAGap(fleet.gateways[0], fleet.gateways[1])
+			fleet.gateways[1].adoptSession()
+		})
+	}
+}
+
+func TestGatewayThatMayBeRemovedCannotRedirect(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 2)
+		fleet.moveDuringAGap(fleet.gateways[0], fleet.gateways[1])
+		leg, _ := fleet.gateways[1].acceptAttach()
+		leg.sendMessage(frame.TypeRedirect, fleet.gateways[1].describe(9))
+		if time.Sleep(time.Second); fleet.conn.Info().Gateway != fleet.gateways[0].name {
+			t.Errorf("the session's gateway is %s, expected %s", fleet.conn.Info().Gateway, fleet.gateways[0].name)
+		}
+	})
+}
+
+// The first gateway knows the session's key, and may have been removed in the gap.
+func TestFormerHolderNeedsABrokerAfterAGap(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 2)
+		former, holder := fleet.gateways[0], fleet.gateways[1]
+		fleet.leg.sendMessage(frame.TypeRedirect, holder.describe(2))
+		holder.adoptSession()
+		fleet.moveDuringAGap(holder, former)
+		for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(time.Second) {
+			if len(former.legs) > 0 {
+				t.Fatal("the former holder has completed a handshake without a broker's answer")
+			}
+		}
+		fleet.broker.refusal.Store(nil)
+		former.adoptSession()
+	})
+}
+
+func TestEachSessionHasItsOwnAttachKey(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := newFakeCluster(t)
+		client := cluster.newClient(Options{})
+		first, _ := cluster.openSession(client)
+		if second, _ := cluster.openSession(client); first.attachKey.Equal(second.attachKey) {
+			t.Error("two sessions have the same key, so the gateway of one can pose as a successor for the other")
+		}
+	})
 }
