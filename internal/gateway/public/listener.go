@@ -72,6 +72,8 @@ func (server *Server) acceptClients() {
 
 func (server *Server) serveBatch(port uint16, admissions *sync.WaitGroup) {
 	defer server.listeners.watchPort(port)
+	server.admissionCount.Add(1)
+	defer server.admissionCount.Add(-1)
 	batch, err := server.listeners.acceptBatch(port)
 	var unlisted []*connection
 	service := server.findService(port)
@@ -86,7 +88,11 @@ func (server *Server) serveBatch(port uint16, admissions *sync.WaitGroup) {
 		if server.isRoutedByName(port) {
 			server.startHandshake(accepted)
 		} else if mayWait {
-			admissions.Go(func() { server.serveSingleClient(service, accepted, ovgatev1.TLS_TLS_UNSPECIFIED) })
+			server.admissionCount.Add(1)
+			admissions.Go(func() {
+				defer server.admissionCount.Add(-1)
+				server.serveSingleClient(service, accepted, ovgatev1.TLS_TLS_UNSPECIFIED)
+			})
 		} else if admitted := server.serveClient(service, accepted, ovgatev1.TLS_TLS_UNSPECIFIED); admitted != nil {
 			unlisted = append(unlisted, admitted)
 		}
@@ -98,6 +104,15 @@ func (server *Server) serveBatch(port uint16, admissions *sync.WaitGroup) {
 		server.config.Gateway.CountRefusal("accept_failed")
 		time.Sleep(acceptRetryDelay)
 	}
+}
+
+// IsIdle reports whether no listener is open, and each accepted connection has been admitted or refused.
+func (server *Server) IsIdle() bool {
+	server.listeners.mutex.Lock()
+	isOpen := len(server.listeners.descriptors) > 0
+	server.listeners.mutex.Unlock()
+	// A connection passes these in the same order.
+	return !isOpen && server.admissionCount.Load() == 0 && server.namedClientCount.Load() == 0
 }
 
 // connection is an admitted client. It implements loop.Observer.

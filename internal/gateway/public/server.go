@@ -99,6 +99,8 @@ type Server struct {
 	isSuspended atomic.Bool
 	// namedClientCount counts each connection to the shared port until it is closed or admitted.
 	namedClientCount atomic.Int64
+	// admissionCount counts the goroutines that may have any other accepted connection without a decision.
+	admissionCount atomic.Int64
 
 	// These belong to Run.
 	listeners *listenerSet
