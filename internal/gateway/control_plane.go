@@ -72,7 +72,7 @@ func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
 		UptimeMs:            uint64(inc.getTime().Milliseconds()),
 		Ready:               status.isReady && !inc.isStandby.Load(),
 		Draining:            status.isDraining(),
-		DrainRevision:       status.drain.GetRevision(),
+		DrainRevision:       status.getConfirmedRevision(),
 		Drain:               status.drain,
 		LostPorts:           inc.subscription.ListLostPorts(),
 		SessionCount:        uint32(status.sessionCount),

@@ -54,7 +54,9 @@ type gateStatus struct {
 	isDrainStored bool
 	// isDrainConfirmed is set while the node drains, unless only a fenced store has stated that.
 	isDrainConfirmed bool
-	sessionCount     int
+	// admitsAccepted exempts the connections that the public listeners have accepted from a drain (drain_accepted.go).
+	admitsAccepted bool
+	sessionCount   int
 	loadControl
 }
 
@@ -284,7 +286,7 @@ func (g *gate) addSession(request *loop.Request, origin sessionOrigin) error {
 	switch {
 	case !g.status.isReady:
 		return errStarting
-	case g.status.drain.GetDraining(), g.status.isTerminating && !g.status.isReplaced:
+	case g.status.isDrainRefusing(request, origin):
 		return errDraining
 	case g.status.sessionCount >= g.capacity:
 		return errFull
