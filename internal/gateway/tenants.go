@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -85,30 +86,62 @@ type usageReports struct {
 	senders sync.WaitGroup
 }
 
-// finish precedes the exit of the process.
+// finish precedes the exit of the process. It does not wait for a disk that hangs.
 func (reports *usageReports) finish() {
-	defer reports.cancel()
 	defer time.AfterFunc(finalUsageTimeout, reports.cancel).Stop()
-	reports.senders.Wait()
+	go func() {
+		defer reports.cancel()
+		reports.senders.Wait()
+	}()
+	<-reports.ctx.Done()
+}
+
+func (inc *incarnation) listUsageBatches() []*ovgatev1.UsageBatch {
+	return inc.gate.tenants.CollectUsage(&ovgatev1.CollectUsageRequest{Incarnation: uint64(inc.id)})
+}
+
+// startUsageSaving runs until ctx ends. The end of the incarnation does not wait for the disk.
+func (inc *incarnation) startUsageSaving(ctx context.Context) {
+	inc.usageFile = &usageFile{path: filepath.Join(inc.config.Credentials, usageFilePrefix+inc.id.String())}
+	inc.usageReports.senders.Go(func() { inc.usageFile.saveOverdueBatches(ctx, inc.listUsageBatches) })
+	inc.usageReports.senders.Go(func() { inc.runSavedUsageReports(ctx) })
+}
+
+// isFinalUsageError reports whether a repetition of ReportUsage would fail too.
+func isFinalUsageError(err error) bool {
+	return connect.CodeOf(err) == connect.CodePermissionDenied || connect.CodeOf(err) == connect.CodeUnimplemented
 }
 
 // reportFinalUsage follows the end of the event loops and of GatewayService. It does not wait.
 func (inc *incarnation) reportFinalUsage() {
-	id, controls, reports := inc.id, inc.controls, &inc.usageReports
-	batches := inc.gate.tenants.CollectUsage(&ovgatev1.CollectUsageRequest{Incarnation: uint64(id)})
+	id, controls, reports, file, batches := inc.id, inc.controls, &inc.usageReports, inc.usageFile, inc.listUsageBatches()
 	if len(batches[0].Rows) == 0 {
+		reports.senders.Go(func() { file.replaceBatches(nil, true) })
 		return
 	}
+	reported := make(chan struct{})
 	reports.senders.Go(func() {
-		for {
-			err := controls.ReportUsage(reports.ctx, batches)
-			if err == nil {
-				return
-			}
-			if code := connect.CodeOf(err); code == connect.CodePermissionDenied || code == connect.CodeUnimplemented || !wait.Sleep(reports.ctx, usageRetryDelay) {
-				slog.Warn("the control plane has not confirmed the last usage of an incarnation", "incarnation", id, "error", err)
-				return
-			}
+		select {
+		case <-reported:
+		case <-time.After(usageRetryDelay):
+			file.replaceBatches(batches, true)
+		}
+		select {
+		case <-reported:
+			file.replaceBatches(nil, true)
+		case <-reports.ctx.Done():
+		}
+	})
+	reports.senders.Go(func() {
+		err := controls.ReportUsage(reports.ctx, batches)
+		for err != nil && !isFinalUsageError(err) && wait.Sleep(reports.ctx, usageRetryDelay) {
+			err = controls.ReportUsage(reports.ctx, batches)
+		}
+		if err != nil {
+			slog.Warn("the control plane has not confirmed the last usage of an incarnation", "incarnation", id, "error", err)
+		}
+		if err == nil || isFinalUsageError(err) {
+			close(reported)
 		}
 	})
 }

@@ -95,8 +95,8 @@ func TestUsageCountsEachSessionOnce(t *testing.T) {
 	}
 }
 
-// readStoredUpload returns the most bytes to guests that any usage record of a backup has.
-func readStoredUpload(t *testing.T, path string) (size uint64) {
+// readStoredUpload returns the most bytes to guests that any usage record of a backup has, and the time of its last complete collection.
+func readStoredUpload(t *testing.T, path string) (size uint64, collectedUnix int64) {
 	file, err := os.Open(path)
 	requireSuccess(t, err)
 	defer file.Close()
@@ -110,9 +110,38 @@ func readStoredUpload(t *testing.T, path string) (size uint64) {
 			for _, row := range totals.Rows {
 				size = max(size, row.BytesToGuests)
 			}
+			collectedUnix = max(collectedUnix, record.GetUsageIndex().GetCollectedUnix())
 		}
 	}
-	return size
+	return size, collectedUnix
+}
+
+// waitForStoredUpload returns the path of a backup for which readStoredUpload returns expectedSize.
+func (test policyTest) waitForStoredUpload(expectedSize uint64) (path string, collectedUnix int64) {
+	path = filepath.Join(test.t.TempDir(), "ovgate.backup")
+	harness.WaitUntil(test.t, time.Minute, func() error {
+		time.Sleep(500 * time.Millisecond)
+		requireSuccess(test.t, os.RemoveAll(path))
+		test.RunOvgate("backup", path)
+		var size uint64
+		if size, collectedUnix = readStoredUpload(test.t, path); size != expectedSize {
+			return fmt.Errorf("the store has %d uploaded bytes, expected %d", size, expectedSize)
+		}
+		return nil
+	})
+	return path, collectedUnix
+}
+
+// The other control nodes, which may reach that gateway, skip their turn after a complete collection.
+func TestCollectionWithoutAGatewayIsNotComplete(t *testing.T) {
+	test := startPolicyTest(t, "--controls=1", "--gateways=2")
+	test.RunOvgate("gateway", "drain", "gateway-1")
+	test.RunSim("fault", "partition", "gateway-1", "controls")
+	test.uploadBytes(1000)
+	uploadedUnix := time.Now().Unix()
+	if _, collectedUnix := test.waitForStoredUpload(1000); collectedUnix > uploadedUnix+1 {
+		t.Errorf("a collection %d s after the partition counts as complete", collectedUnix-uploadedUnix)
+	}
 }
 
 func TestUsageAndPolicyOutlastAKillAndARestore(t *testing.T) {
@@ -124,16 +153,7 @@ func TestUsageAndPolicyOutlastAKillAndARestore(t *testing.T) {
 	expected := usageRow{Tenant: "demo", SessionCount: before.SessionCount + 1, BytesToGuests: 1000, BytesToClients: digestSize}
 	test.waitForUsage("", expected)
 
-	path := filepath.Join(t.TempDir(), "ovgate.backup")
-	harness.WaitUntil(t, time.Minute, func() error {
-		time.Sleep(500 * time.Millisecond)
-		requireSuccess(t, os.RemoveAll(path))
-		test.RunOvgate("backup", path)
-		if size := readStoredUpload(t, path); size != 1000 {
-			return fmt.Errorf("the store has %d uploaded bytes, expected 1000", size)
-		}
-		return nil
-	})
+	path, _ := test.waitForStoredUpload(1000)
 	test.RunSim("node", "kill", "gateway-0", "control-0")
 	requireSuccess(t, os.RemoveAll(test.GetNode("control-0").DataDirectory))
 	_, err := harness.Run(test.NewCommand(harness.GetBinary(t, "ovgated"), append([]string{"restore", path}, test.ListNodeFlags("control-0")...)...))
@@ -146,4 +166,29 @@ func TestUsageAndPolicyOutlastAKillAndARestore(t *testing.T) {
 	test.expectResult("permission_denied", token, "connect", "web-1", "9")
 	test.openSessionAs(token)
 	test.expectResult("resource_exhausted", token, "connect", "web-1", "7", "--connect-timeout=2s")
+}
+
+func TestUsageOutlastsAGatewaysEndInAnOutage(t *testing.T) {
+	test := startPolicyTest(t, "--controls=1", "--gateways=1")
+	before := harness.DecodeRows[usageRow](t, test.RunOvgate("usage", "--output=json"))[0]
+	session := test.OpenEchoSession("web-1", "")
+	test.RunSim("node", "kill", "control-0")
+	harness.RequireEcho(t, session)
+	requireSuccess(t, session.Close())
+	waitForFileCount := func(expected int) {
+		harness.WaitUntil(t, time.Minute, func() error {
+			paths, err := filepath.Glob(filepath.Join(test.Directory, "credentials", "nodes", "gateway-0", "usage-*"))
+			if len(paths) != expected {
+				return fmt.Errorf("the gateway has the files %q, expected %d", paths, expected)
+			}
+			return err
+		})
+	}
+	test.RunSim("node", "stop", "gateway-0")
+	waitForFileCount(1)
+	test.RunSim("node", "kill", "gateway-0")
+	test.RunSim("node", "start", "control-0")
+	test.RunSim("node", "start", "gateway-0")
+	waitForFileCount(0)
+	test.waitForUsage("", usageRow{Tenant: "demo", SessionCount: before.SessionCount + 1, BytesToGuests: 2 * echoSize, BytesToClients: 2 * echoSize})
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // usageInterval is the least time between two collections of usage. Each control node tries a little less often, and
-// skips its turn after another one's collection. So a killed gateway loses the counts of less than three intervals.
+// skips its turn after another one's collection from all gateways. So a killed gateway loses the counts of less than three intervals.
 const usageInterval = 15 * time.Second
 
 // collectUsage returns the gateways' batches, and the names of the gateways that did not answer.
@@ -42,11 +42,13 @@ func (server *Server) RunUsageCollection(ctx context.Context) {
 		if _, err := server.Mirror.CheckQuorum(); err != nil || time.Since(collectedAt).Abs() < usageInterval {
 			continue
 		}
-		batches, _ := server.collectUsage(ctx, true, "") // A gateway keeps its counts until the store has them.
+		batches, failed := server.collectUsage(ctx, true, "") // A gateway keeps its counts until the store has them.
 		if len(batches) == 0 {
 			continue
 		}
-		err := server.Mirror.Reports.Write(ctx, func(transaction *directory.Transaction) error { return transaction.AddUsage(batches, true, time.Now()) })
+		err := server.Mirror.Reports.Write(ctx, func(transaction *directory.Transaction) error {
+			return transaction.AddUsage(batches, len(failed) == 0, time.Now())
+		})
 		if err != nil && ctx.Err() == nil {
 			server.Logger.Warn("usage not stored; the gateways keep it", "error", err)
 		}
