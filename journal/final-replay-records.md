@@ -34,13 +34,13 @@ The guest must also be the same: the same QEMU process, or an attachment at no l
 
 A source that continues its guest cannot know whether a copy has run on the destination. Its record is right for its own copy, but the client may have bytes of the other. So a final record carries the end of the guest's bytes, and serves no client beyond that until a gateway's claim. A successor also refuses a client whose upload is acknowledged beyond the record.
 
-The same two checks meet a file system snapshot, which keeps inode and ctime. Only a session that has advanced by a multiple of 4 GiB since, to within the record's size, would pass them.
+The same two checks meet a file system snapshot, which keeps inode and ctime. Only a session that has advanced by a multiple of 4 GiB since, to within the record's size, would pass them, and [a note beside the socket](bugs/snapshot-returns-replay-records.md) now prevents that.
 
 ## What cannot be carried
 
 After SIGKILL of the agent, with the holder dead too, the bytes that the holder had acknowledged and the client lacks exist nowhere: the guest has discarded them, and both processes' memory is gone. No protocol can recover them, unless the record is outside the process before each segment is forwarded. A shared mapping could do that. It needs a crash-consistent layout for up to 512 MiB on the packet path, and was not tried. The session ends with `gateway_lost`.
 
-A destination whose agent was down during the migration fetches nothing, because it cannot tell whether its predecessor has delivered packets.
+A destination whose agent was killed during the migration fetches nothing, because it cannot tell whether its predecessor has delivered packets. After an orderly exit [it can](bugs/events-during-a-fetch-drop-replay-records.md).
 
 ## Cost
 
