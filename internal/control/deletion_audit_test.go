@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
@@ -31,4 +32,13 @@ func TestOperatorsDeletionIsAuditedWithItsTenant(t *testing.T) {
 			t.Errorf("the record is %s, expected tenant=red", record)
 		}
 	}
+	request := &ovgatev1.DeleteSessionRequest{Id: cluster.startGateway("gateway-0").session.Id}
+	// A busy machine can delay the gateway's answer beyond the lookup's timeout.
+	waitUntil(t, "a session's deletion with its tenant", func() error {
+		err := getError(operator.DeleteSession(t.Context(), request))
+		if record := <-records; !strings.Contains(record, " tenant=red ") {
+			return fmt.Errorf("the record is %s, expected tenant=red", record)
+		}
+		return err
+	})
 }

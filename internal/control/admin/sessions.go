@@ -32,6 +32,10 @@ const (
 	deletionRetryDelay   = 50 * time.Millisecond
 	// minGatewayPageSize keeps the pages large if one gateway has most of the selected sessions.
 	minGatewayPageSize = 256
+	// maxSearchPageSize bounds a gateway's answer while no session is visible to the caller.
+	maxSearchPageSize = 1 << 14
+	// tenantLookupTimeout bounds the delay of a deletion by a gateway that does not answer.
+	tenantLookupTimeout = time.Second
 )
 
 var sessionIDPattern = regexp.MustCompile(`^[0-9a-f]{16}$`)
@@ -110,26 +114,44 @@ func (server *Server) ListSessions(ctx context.Context, request *ovgatev1.ListSe
 	if filter.PageToken != "" && !sessionIDPattern.MatchString(filter.PageToken) {
 		return nil, newPageTokenError(filter.PageToken)
 	}
-	filter.PageSize = server.dividePageSize(request.PageSize, request.Gateway)
-	response := server.collectSessions(ctx, filter)
+	response := server.collectVisiblePage(ctx, filter, func(session *ovgatev1.Session) bool {
+		if session.Token == caller.Name {
+			return true
+		}
+		return (caller.Role != directory.RoleMember || caller.User != "") && (caller.Authorize(session.Vm, session.Port) == nil ||
+			session.Service != "" && caller.Authorize(directory.ServicePrefix+session.Service, session.Port) == nil)
+	})
 	response.UnreachableGateways = server.addRelayingGateways(ctx, request.Gateway, response.UnreachableGateways)
-	// Both gateways list a session in transfer. A successor at a dead incarnation's endpoint answers for both until the verdict.
-	slices.SortFunc(response.Sessions, func(a, b *ovgatev1.Session) int {
-		return cmp.Or(cmp.Compare(a.Id, b.Id), cmp.Compare(b.TransferCount, a.TransferCount))
-	})
-	response.Sessions = slices.CompactFunc(response.Sessions, func(a, b *ovgatev1.Session) bool { return a.Id == b.Id })
-	cutSessionPage(request, response)
-	response.Sessions = slices.DeleteFunc(response.Sessions, func(session *ovgatev1.Session) bool {
-		return session.Token != caller.Name && caller.Authorize(session.Vm, session.Port) != nil &&
-			(session.Service == "" || caller.Authorize(directory.ServicePrefix+session.Service, session.Port) != nil)
-	})
-	if caller.Role == directory.RoleMember && caller.User == "" {
-		response.Sessions = slices.DeleteFunc(response.Sessions, func(session *ovgatev1.Session) bool { return session.Token != caller.Name })
-	}
 	slices.SortFunc(response.Sessions, func(a, b *ovgatev1.Session) int {
 		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Vm, b.Vm), cmp.Compare(a.Id, b.Id))
 	})
 	return response, nil
+}
+
+// collectVisiblePage modifies filter. The page's token is the ID of a session on it, so it reads on until one is visible.
+func (server *Server) collectVisiblePage(ctx context.Context, filter *ovgatev1.ListSessionsRequest, isVisible func(*ovgatev1.Session) bool) *ovgatev1.ListSessionsResponse {
+	pageSize := filter.PageSize
+	filter.PageSize = server.dividePageSize(pageSize, filter.Gateway)
+	for failed := []string(nil); ; {
+		response := server.collectSessions(ctx, filter)
+		failed = append(failed, response.UnreachableGateways...)
+		// Both gateways list a session in transfer. A successor at a dead incarnation's endpoint answers for both until the verdict.
+		slices.SortFunc(response.Sessions, func(a, b *ovgatev1.Session) int {
+			return cmp.Or(cmp.Compare(a.Id, b.Id), cmp.Compare(b.TransferCount, a.TransferCount))
+		})
+		response.Sessions = slices.CompactFunc(response.Sessions, func(a, b *ovgatev1.Session) bool { return a.Id == b.Id })
+		response.Sessions = slices.DeleteFunc(response.Sessions, func(session *ovgatev1.Session) bool { return !isVisible(session) })
+		cutSessionPage(&ovgatev1.ListSessionsRequest{PageSize: pageSize, PageToken: filter.PageToken}, response)
+		switch response.UnreachableGateways = failed; {
+		case response.NextPageToken == "":
+			return response
+		case len(response.Sessions) > 0:
+			response.NextPageToken = response.Sessions[len(response.Sessions)-1].Id
+			return response
+		}
+		// A gateway visits all its sessions for each page, so the pages grow.
+		filter.PageToken, filter.PageSize = response.NextPageToken, max(minGatewayPageSize, min(filter.PageSize, maxSearchPageSize/4)*4)
+	}
 }
 
 // validateSessionFilter refuses the values that a gateway would, since its refusal counts as a missing answer.
@@ -222,10 +244,14 @@ func (server *Server) DeleteSession(ctx context.Context, request *ovgatev1.Delet
 		return nil, err
 	}
 	id, _ := strconv.ParseUint(request.Id, 16, 64) // It matches sessionIDPattern.
+	auditedTenant := tenant
+	if tenant == "" {
+		auditedTenant = server.findSessionTenant(ctx, request.Id)
+	}
 	var revocation *ovgatev1.SessionRevocation
 	if err := server.writeChange(ctx, func(transaction *directory.Transaction) (_ []audit.Record, err error) {
 		revocation, err = transaction.RevokeSession(tenant, id)
-		return []audit.Record{{slog.String("tenant", tenant), slog.String("session", request.Id)}}, err
+		return []audit.Record{{slog.String("tenant", auditedTenant), slog.String("session", request.Id)}}, err
 	}); err != nil {
 		return nil, err
 	}
@@ -243,6 +269,18 @@ func (server *Server) DeleteSession(ctx context.Context, request *ovgatev1.Delet
 		return nil, directory.NewError(connect.CodeAborted, "session %s has been between two gateways for %s, and has not ended yet", request.Id, gatewayCallTimeout)
 	}
 	return nil, directory.NewError(connect.CodeNotFound, "session %s does not exist", request.Id)
+}
+
+// findSessionTenant returns "" if no gateway lists the session in time.
+func (server *Server) findSessionTenant(ctx context.Context, id string) string {
+	ctx, cancel := context.WithTimeout(ctx, tenantLookupTimeout)
+	defer cancel()
+	for _, session := range server.collectSessions(ctx, &ovgatev1.ListSessionsRequest{Id: id}).Sessions {
+		if session.Id == id {
+			return session.Tenant
+		}
+	}
+	return ""
 }
 
 // deleteAtGateways repeats request at every gateway while the session is in transfer. As in a listing, it can
