@@ -18,6 +18,6 @@
 
 **Cost.** Ordinary growth of a guest's window ends at 960 KiB instead of 1 MiB, so the steps fit the limits of snapshots and failovers. The effect on a download's speed was not measured. A blocked session exchanges about 5 packets a second in its first 10 minutes.
 
-**Left.** A [published session](window-steps-defeat-user-timeout.md) gets no steps. A tenant whose memory share is spent gets none either. Neither does a guest whose host is unreachable, and its own timer then applies. The reserve of 64 KiB ends after 29 h, which matters only with a longer client timeout or a reader that stays stopped. The other direction is not covered: the kernel of a local program that has closed can still give up on its bytes for `forward`.
+**Left.** A [published session](window-steps-defeat-user-timeout.md) gets no steps. A tenant whose memory share is spent gets none either. Neither does a guest whose host is unreachable, and its own timer then applies. The reserve of 64 KiB ends after 29 h, which matters only with a longer client timeout or a reader that stays stopped. The other direction has [its own fix](outage-truncates-closed-upload.md).
 
 **Tests.** `scenarios.TestReplyOfAClosedServerOutlastsAReaderThatStops` and `session.TestBlockedGuestProgressesThroughEachOutage`.

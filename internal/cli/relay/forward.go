@@ -92,6 +92,7 @@ func (forwarder *Forwarder) forwardConnection(ctx context.Context, socket *net.T
 	if err != nil {
 		return err
 	}
+	defer local.releaseMemory()
 	conn, err := forwarder.OpenSession(ctx)
 	if err != nil {
 		return cmp.Or(ctx.Err(), err)

@@ -42,6 +42,7 @@ type localConn struct {
 	readMutex sync.Mutex
 	mutex     sync.Mutex
 	timer     *time.Timer
+	readAhead readAhead
 	// abortAt is the end of the wait after a reset, and zero before it. Each successful Read postpones it.
 	abortAt   time.Time
 	hasRead   bool
@@ -78,8 +79,9 @@ func (local *localConn) pollReset() bool {
 	if local.isReading || local.isComplete || local.collectError() != nil {
 		return false
 	}
+	local.readAhead.takeOrphanedInput(local.raw)
 	if local.isReset && local.abortAt.IsZero() {
-		if !local.hasRead && !hasUnreadInput(local.raw) {
+		if !local.hasRead && local.readAhead.isEmpty() && !hasUnreadInput(local.raw) {
 			return true
 		}
 		local.abortAt = time.Now().Add(local.policy.clientTimeout)
@@ -128,8 +130,11 @@ func (local *localConn) Read(buffer []byte) (int, error) {
 	defer local.readMutex.Unlock()
 	local.mutex.Lock()
 	local.isReading = true
+	count, err := local.readAhead.readInput(buffer)
 	local.mutex.Unlock()
-	count, err := local.socket.Read(buffer)
+	if count == 0 && err == nil {
+		count, err = local.socket.Read(buffer)
+	}
 	local.mutex.Lock()
 	defer local.mutex.Unlock()
 	local.isReading = false
@@ -142,6 +147,13 @@ func (local *localConn) Read(buffer []byte) (int, error) {
 		err = syscall.ECONNRESET
 	}
 	return count, err
+}
+
+// releaseMemory follows the end of the session.
+func (local *localConn) releaseMemory() {
+	local.mutex.Lock()
+	defer local.mutex.Unlock()
+	local.readAhead.discardInput()
 }
 
 // checkOrderlyEnd reports whether an EOF came from the peer's FIN. It requires the mutex.

@@ -28,6 +28,19 @@ func hasUnreadInput(raw syscall.RawConn) bool {
 	return err == nil && size > 0
 }
 
+// readOrphanedInput returns up to maxSize bytes of the receive queue, if the peer's kernel still holds further ones of a closed socket.
+// It never takes the end of the stream or an error.
+func readOrphanedInput(raw syscall.RawConn, maxSize int) (data []byte) {
+	_ = raw.Control(func(descriptor uintptr) { // A closed socket has no input.
+		if size, _ := unix.IoctlGetInt(int(descriptor), unix.SIOCINQ); min(size, maxSize) > 0 && rawsocket.IsPeerOrphaned(int(descriptor)) {
+			data = make([]byte, min(size, maxSize))
+			count, _, _ := unix.Recvfrom(int(descriptor), data, unix.MSG_DONTWAIT)
+			data = data[:max(count, 0)]
+		}
+	})
+	return data
+}
+
 func getTCPInfo(raw syscall.RawConn) (info *unix.TCPInfo, err error) {
 	err = controlDescriptor(raw, func(descriptor int) (err error) {
 		info, err = unix.GetsockoptTCPInfo(descriptor, unix.SOL_TCP, unix.TCP_INFO)

@@ -11,11 +11,12 @@ import (
 // delivers the output of a closed socket for as long as its timers allow.
 const canFindFin = false
 
-func hasReceivedFin(syscall.RawConn) bool   { return false }
-func hasUnreadInput(syscall.RawConn) bool   { return false }
-func enlargeOutput(syscall.RawConn)         {}
-func waitUntilAcknowledged(syscall.RawConn) {}
-func resetIfAcknowledged(syscall.RawConn)   {}
+func hasReceivedFin(syscall.RawConn) bool           { return false }
+func hasUnreadInput(syscall.RawConn) bool           { return false }
+func readOrphanedInput(syscall.RawConn, int) []byte { return nil }
+func enlargeOutput(syscall.RawConn)                 {}
+func waitUntilAcknowledged(syscall.RawConn)         {}
+func resetIfAcknowledged(syscall.RawConn)           {}
 
 func newProgressClock(syscall.RawConn) func() time.Time {
 	return func() time.Time { return time.Time{} }
