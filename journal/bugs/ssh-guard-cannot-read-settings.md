@@ -16,6 +16,8 @@ The independent test of this fix reached the wrong tenant with a proxy of anothe
 
 That test also found an unprivileged proxy below a container's first process, whose stdin it cannot read. Outside the initial PID namespace, the proxy now fails if its stdin comes from an ancestor that it cannot read. A library inside the container has made the pipe itself and can be read, so it still works, unless it runs the proxy as another user. A link named `ssh` to `ssh.openssh` or the like, which the proxy had ignored, is now checked like ssh itself.
 
+The query also failed for a relative `-F` if the `ProxyCommand` had changed the directory. On Linux it now runs in the client's directory for such a path. It does not for other paths, because a user may be unable to enter the directory that ssh has inherited.
+
 **What remains.** From reading: `Include /dev/stdin`, a file that changes between the two evaluations, and a wrapper that copies the stream into another pipe inside the namespace.
 
 **Test.** `TestSSHProxyRefusesSettingsThatItCannotRead`.

@@ -50,6 +50,13 @@ func TestSSHProxyRefusesSettingsThatItCannotRead(t *testing.T) {
 		t.Errorf("a client inside the namespace got %q and %v, expected the server's identification", banner, err)
 	}
 
+	// The query finds a relative path in the client's directory.
+	check(t, os.WriteFile(filepath.Join(directory, "relative"), content, 0o600))
+	command := cluster.NewCommand("ssh", "-F", "relative", "-o", "ProxyCommand=sh -c 'cd / && "+connect+" %p'", server.HostName, "true")
+	command.Dir = directory
+	_, err = harness.Run(command)
+	check(t, err)
+
 	// The proxy checks a client whose executable has another name.
 	sshPath, err := exec.LookPath("ssh")
 	check(t, err)

@@ -13,7 +13,9 @@ import (
 type process struct {
 	id, parentID        int
 	executable, command string
-	arguments           []string
+	// directory is the working directory with a trailing slash, or empty if it is unknown.
+	directory string
+	arguments []string
 }
 
 // isSSH also accepts a link named ssh to an executable such as ssh.openssh, but not one to another client, such as dbclient.
@@ -112,8 +114,13 @@ func isRereadable(path string) bool {
 
 // queryOwnSettings evaluates the client's command line and configuration.
 func (client Client) queryOwnSettings() (ClientSettings, error) {
-	arguments := client.arguments
-	if values := parseCommandLine(arguments); !isRereadable(values['F']) {
+	arguments, values := client.arguments, parseCommandLine(client.arguments)
+	// A ProxyCommand may have changed the directory.
+	directory, path := "", values['F']
+	if path != "" && path != "none" && !filepath.IsAbs(path) {
+		directory, path = client.directory, client.directory+path
+	}
+	if !isRereadable(path) {
 		if values['S'] != "none" {
 			return ClientSettings{}, fmt.Errorf("the ControlPath in -F %s cannot be checked, expected a regular file or the option -S none", values['F'])
 		}
@@ -125,7 +132,7 @@ func (client Client) queryOwnSettings() (ClientSettings, error) {
 			}
 		}
 	}
-	settings, err := queryProgramSettings(client.executable, arguments)
+	settings, err := queryProgramSettings(client.executable, directory, arguments)
 	if err != nil {
 		return ClientSettings{}, fmt.Errorf("read the ControlPath with %s -G: %w", client.executable, err)
 	}

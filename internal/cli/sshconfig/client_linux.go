@@ -16,7 +16,7 @@ func readProcess(id int) (process, error) {
 	commandLine, commandLineErr := os.ReadFile(directory + "cmdline")
 	_, parentID, statusErr := readStatus(strconv.Itoa(id))
 	words := strings.Split(strings.TrimSuffix(string(commandLine), "\x00"), "\x00")
-	return process{id: id, parentID: parentID, executable: executable, command: words[0], arguments: words[1:]}, errors.Join(executableErr, commandLineErr, statusErr)
+	return process{id: id, parentID: parentID, executable: executable, directory: directory + "cwd/", command: words[0], arguments: words[1:]}, errors.Join(executableErr, commandLineErr, statusErr)
 }
 
 // readStatus returns the program name and the parent's ID of the process /proc/entry, which every user can read.

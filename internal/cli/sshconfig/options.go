@@ -61,12 +61,15 @@ func CountAttempts(vm string, arguments []string) (count int) {
 // querySettings returns the settings that ssh would use with arguments. If ssh refuses the arguments
 // there are none, and it does so again in the real run.
 func querySettings(arguments ...string) map[string]string {
-	settings, _ := queryProgramSettings("ssh", arguments)
+	settings, _ := queryProgramSettings("ssh", "", arguments)
 	return settings
 }
 
-func queryProgramSettings(program string, arguments []string) (map[string]string, error) {
-	output, err := exec.Command(program, append([]string{"-G"}, arguments...)...).Output()
+// queryProgramSettings runs program in directory, unless that is empty.
+func queryProgramSettings(program, directory string, arguments []string) (map[string]string, error) {
+	command := exec.Command(program, append([]string{"-G"}, arguments...)...)
+	command.Dir = directory
+	output, err := command.Output()
 	settings := map[string]string{}
 	for line := range strings.Lines(string(output)) {
 		name, value, _ := strings.Cut(strings.TrimRight(line, "\r\n"), " ")
