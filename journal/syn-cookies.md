@@ -78,7 +78,7 @@ The usual order, gateways before hosts, has the smaller gap.
 
 ## Limits
 
-A listener without state cannot tell an ACK from its duplicate. If the agent lacks the record, a network that repeats both the handshake's ACK and the request repeats the request.
+A listener without state cannot tell an ACK from its duplicate. If the agent lacks the record, a network that repeats both the handshake's ACK and the request repeats the request. No choice of numbers helps: the guest's state is the same as before the first copies, which had to be accepted. The agent cannot drop each connection that begins without a SYN either, since that is how it relearns one.
 
 On Linux 6.1, a bare ACK or FIN can match anywhere in the stream, and open a socket after an abort that no agent has read. That socket begins at SND.NXT, so it gets only later bytes. This one is a choice and no proof: Linux would also accept each such ACK in a segment of old bytes. It answers that segment, which adds a packet to each echo, and other systems may ignore its acknowledgment. It was not tried.
 
