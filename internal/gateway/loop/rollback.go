@@ -60,13 +60,14 @@ func (r *route) checkLineages(next model.Location) {
 
 // recordDeparture precedes the change of r.location to next.
 func (r *route) recordDeparture(next model.Location) {
-	if next.Generation != r.location.Generation {
+	switch {
+	case next.Generation != r.location.Generation:
 		// The epochs of two generations have no order.
 		r.formerRun, r.forkedEpochs = guestRun{}, nil
 		for _, leg := range r.legs {
 			leg.lastProgress, leg.admittedEpoch = guestRun{}, 0
 		}
-	} else if next.Host != r.location.Host && r.location.GetOwner() == r.location.Host.Name {
+	case next.Host != r.location.Host && r.location.GetOwner() == r.location.Host.Name:
 		run := newGuestRun(r.location)
 		if r.formerRun.host.IsValid() && run.isForkOf(r.formerRun) {
 			if r.forkedEpochs == nil {
@@ -76,7 +77,7 @@ func (r *route) recordDeparture(next model.Location) {
 		}
 		delete(r.forkedEpochs, run.host)
 		r.formerRun = run
-	} else if r.isPaused() && next.GetOwner() == r.location.Host.Name {
+	case r.isPaused() && next.GetOwner() == r.location.Host.Name:
 		// The destination's queued packets have had the pause's epoch, which is below a reserved one.
 		for _, leg := range r.legs {
 			if leg.lastProgress == newGuestRun(r.location) {
