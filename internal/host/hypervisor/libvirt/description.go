@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	golibvirt "github.com/digitalocean/go-libvirt"
 	"github.com/google/uuid"
@@ -74,7 +75,10 @@ func encodeOffer(offer *ovgatev1.DomainOffer) (string, error) {
 	return "<offer>" + base64.StdEncoding.EncodeToString(encoded) + "</offer>", err
 }
 
-// findInterfaces returns the interfaces that have a TAP device, or an error if none has.
+// errDeviceLookup says nothing about the device, as during a lack of descriptors.
+var errDeviceLookup = errors.New("a device lookup has failed")
+
+// findInterfaces returns the interfaces that have a TAP device, or an error if none has or a lookup has failed.
 func (parsed definition) findInterfaces() ([]*ovgatev1.GuestInterface, error) {
 	var interfaces []*ovgatev1.GuestInterface
 	var otherTypes []string
@@ -82,7 +86,11 @@ func (parsed definition) findInterfaces() ([]*ovgatev1.GuestInterface, error) {
 		mac, macErr := net.ParseMAC(defined.MAC.Address)
 		deviceIndex, deviceErr := redirect.FindDevice(defined.Target.Device)
 		// With any other type, a device of that name would not be the domain's.
-		if errors.Join(macErr, deviceErr) != nil || !slices.Contains([]string{"bridge", "network", "ethernet"}, defined.Type) {
+		mayHaveTAP := slices.Contains([]string{"bridge", "network", "ethernet"}, defined.Type) && defined.Target.Device != ""
+		if _, isErrno := errors.AsType[syscall.Errno](deviceErr); mayHaveTAP && isErrno && !redirect.IsNotFound(deviceErr) {
+			return nil, fmt.Errorf("%w: %w", errDeviceLookup, deviceErr)
+		}
+		if errors.Join(macErr, deviceErr) != nil || !mayHaveTAP {
 			otherTypes = append(otherTypes, defined.Type)
 			continue
 		}
@@ -238,7 +246,9 @@ func (manager *Manager) describeDomain(id uuid.UUID) (description, error) {
 		return description{}, err
 	}
 	described := description{id: before.ID, name: before.Name, offer: before.decodeOffer(), definedInterfaces: before.Interfaces}
-	described.interfaces, described.interfaceErr = before.findInterfaces()
+	if described.interfaces, described.interfaceErr = before.findInterfaces(); errors.Is(described.interfaceErr, errDeviceLookup) {
+		return description{}, described.interfaceErr
+	}
 	if described.pid, described.processStart, err = manager.findProcess(before.Name); err != nil {
 		return description{}, err
 	}

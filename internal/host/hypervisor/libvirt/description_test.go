@@ -1,7 +1,9 @@
 package libvirt
 
 import (
+	"errors"
 	"strings"
+	"syscall"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -58,4 +60,19 @@ func FuzzParseDefinition(f *testing.F) {
 			t.Errorf("the offer has epoch %d, expected at least 2", offer.Transfer.Epoch)
 		}
 	})
+}
+
+func TestShortageOfDescriptorsIsNoMissingDevice(t *testing.T) {
+	parsed, parseErr := parseDefinition(`<domain><devices><interface type="bridge"><mac address="52:54:00:12:34:56"/><target dev="absent0"/></interface></devices></domain>`)
+	if _, err := parsed.findInterfaces(); parseErr != nil || err == nil || errors.Is(err, errDeviceLookup) {
+		t.Fatalf("the errors for a missing device are %v and %v, expected only that it has no TAP device", parseErr, err)
+	}
+	var original syscall.Rlimit
+	if err := errors.Join(syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original), syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: original.Max})); err != nil {
+		t.Fatal(err)
+	}
+	_, err := parsed.findInterfaces()
+	if restoreErr := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original); restoreErr != nil || !errors.Is(err, errDeviceLookup) {
+		t.Errorf("the error without descriptors is %v, expected errDeviceLookup; restoring the limit: %v", err, restoreErr)
+	}
 }

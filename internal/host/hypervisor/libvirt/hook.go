@@ -56,7 +56,11 @@ func (hook Hook) Run(operation string, input io.Reader) error {
 			return err
 		}
 	}
-	interfaces, _ := parsed.findInterfaces() // A domain may have no TAP device.
+	interfaces, err := parsed.findInterfaces()
+	if errors.Is(err, errDeviceLookup) {
+		return err
+	}
+	// Any other error means that the domain has no TAP device, and so no interfaces.
 	for _, described := range interfaces {
 		guest := redirect.Interface{DeviceIndex: int(described.DeviceIndex)}
 		if operation == "started" {
