@@ -80,12 +80,16 @@ func (mesh *Mesh) handleLiveness(sender *Peer, message *ovgatev1.MeshMessage) bo
 
 func (mesh *Mesh) answerSilenceQuery(sender *Peer, query *ovgatev1.SilenceQuery) {
 	subject := model.IncarnationID(query.Incarnation)
-	if mesh.sendVerdict(sender, subject) {
+	// If the verdict's signature is no longer valid, the sender needs a quorum for a new one.
+	answer := liveness.Answer{IsConfirmation: true}
+	if known := mesh.GetVerdict(subject); known == nil {
+		mesh.mutex.RLock()
+		answer, _ = mesh.monitor.AnswerQuery(subject, time.Duration(query.AskedAtNs), mesh.getTime())
+		mesh.mutex.RUnlock()
+	} else if _, err := mesh.credentials.CheckCertificate(known.Certificate); err == nil {
+		mesh.Send(sender, newVerdictMessage(known))
 		return
 	}
-	mesh.mutex.RLock()
-	answer, _ := mesh.monitor.AnswerQuery(subject, time.Duration(query.AskedAtNs), mesh.getTime())
-	mesh.mutex.RUnlock()
 	if answer.IsObjection {
 		objection := &ovgatev1.SilenceObjection{Incarnation: query.Incarnation, AskedAtNs: query.AskedAtNs, SilenceNs: int64(answer.Silence)}
 		mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_SilenceObjection{SilenceObjection: objection}})

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bytes"
 	"net/netip"
 	"time"
 
@@ -59,7 +60,7 @@ func (mesh *Mesh) GetVerdictAge(incarnation model.IncarnationID) time.Duration {
 // AddVerdict verifies and applies a verdict from the feed, a handoff or a peer.
 func (mesh *Mesh) AddVerdict(signed *ovgatev1.Signed) error {
 	unverified := &ovgatev1.Verdict{}
-	if proto.Unmarshal(signed.GetPayload(), unverified) == nil && mesh.hasValidVerdict(model.IncarnationID(unverified.Incarnation)) {
+	if proto.Unmarshal(signed.GetPayload(), unverified) == nil && mesh.prefersKnownVerdict(model.IncarnationID(unverified.Incarnation), signed) {
 		return nil
 	}
 	verdict, err := mesh.credentials.VerifyVerdict(signed)
@@ -69,14 +70,19 @@ func (mesh *Mesh) AddVerdict(signed *ovgatev1.Signed) error {
 	return err
 }
 
-// hasValidVerdict reports false once the signer of a verdict is removed or expired, because clients then refuse it.
-func (mesh *Mesh) hasValidVerdict(incarnation model.IncarnationID) bool {
-	signed := mesh.GetVerdict(incarnation)
-	if signed == nil {
+// prefersKnownVerdict reports false once the signer of a verdict is removed or expired, because clients then refuse it.
+// So it does if offered signs it again with a newer certificate, because this node may be the last to retire the older one's CA.
+func (mesh *Mesh) prefersKnownVerdict(incarnation model.IncarnationID, offered *ovgatev1.Signed) bool {
+	known := mesh.GetVerdict(incarnation)
+	if known == nil {
 		return false
 	}
-	_, err := mesh.credentials.CheckCertificate(signed.Certificate)
-	return err == nil
+	knownAt, err := mesh.credentials.CheckCertificate(known.Certificate)
+	if err != nil || !bytes.Equal(known.Payload, offered.GetPayload()) {
+		return err == nil
+	}
+	offeredAt, err := mesh.credentials.CheckCertificate(offered.GetCertificate())
+	return err != nil || !offeredAt.After(knownAt)
 }
 
 // IssueVerdict declares the registered gateway incarnation dead, and tells every peer.
@@ -143,13 +149,11 @@ func (mesh *Mesh) broadcastVerdict(signed *ovgatev1.Signed) {
 	}
 }
 
-// sendVerdict reports whether a verdict on subject is known.
-func (mesh *Mesh) sendVerdict(peer *Peer, subject model.IncarnationID) bool {
-	signed := mesh.GetVerdict(subject)
-	if signed != nil {
+// sendVerdict sends nothing unless a verdict on subject is known.
+func (mesh *Mesh) sendVerdict(peer *Peer, subject model.IncarnationID) {
+	if signed := mesh.GetVerdict(subject); signed != nil {
 		mesh.Send(peer, newVerdictMessage(signed))
 	}
-	return signed != nil
 }
 
 // notifyDeadSender tells a dead incarnation its verdict, and reports whether it is dead.
