@@ -160,6 +160,7 @@ type MeshMessage struct {
 	//	*MeshMessage_ConnectionUpdate
 	//	*MeshMessage_ConnectionAck
 	//	*MeshMessage_SilenceObjection
+	//	*MeshMessage_CertificateProof
 	//	*MeshMessage_AddressQuery
 	//	*MeshMessage_AddressReply
 	//	*MeshMessage_GatewayQuery
@@ -366,6 +367,15 @@ func (x *MeshMessage) GetSilenceObjection() *SilenceObjection {
 	if x != nil {
 		if x, ok := x.Body.(*MeshMessage_SilenceObjection); ok {
 			return x.SilenceObjection
+		}
+	}
+	return nil
+}
+
+func (x *MeshMessage) GetCertificateProof() *Signed {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_CertificateProof); ok {
+			return x.CertificateProof
 		}
 	}
 	return nil
@@ -665,6 +675,11 @@ type MeshMessage_SilenceObjection struct {
 	SilenceObjection *SilenceObjection `protobuf:"bytes,16,opt,name=silence_objection,json=silenceObjection,proto3,oneof"`
 }
 
+type MeshMessage_CertificateProof struct {
+	// A gateway's signed CertificateProof. A gateway or host passes that of its sender to the control nodes.
+	CertificateProof *Signed `protobuf:"bytes,520,opt,name=certificate_proof,json=certificateProof,proto3,oneof"`
+}
+
 type MeshMessage_AddressQuery struct {
 	AddressQuery *AddressQuery `protobuf:"bytes,24,opt,name=address_query,json=addressQuery,proto3,oneof"`
 }
@@ -801,6 +816,8 @@ func (*MeshMessage_ConnectionAck) isMeshMessage_Body() {}
 
 func (*MeshMessage_SilenceObjection) isMeshMessage_Body() {}
 
+func (*MeshMessage_CertificateProof) isMeshMessage_Body() {}
+
 func (*MeshMessage_AddressQuery) isMeshMessage_Body() {}
 
 func (*MeshMessage_AddressReply) isMeshMessage_Body() {}
@@ -851,6 +868,51 @@ func (*MeshMessage_ReplayRequest) isMeshMessage_Body() {}
 
 func (*MeshMessage_ReplayPart) isMeshMessage_Body() {}
 
+// CertificateProof shows that the gateway process with this incarnation has the key of the signing certificate.
+type CertificateProof struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertificateProof) Reset() {
+	*x = CertificateProof{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertificateProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertificateProof) ProtoMessage() {}
+
+func (x *CertificateProof) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertificateProof.ProtoReflect.Descriptor instead.
+func (*CertificateProof) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CertificateProof) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // Hello presents the sender's signed Registration. It is the only unauthenticated control message.
 type Hello struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -862,7 +924,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[1]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +936,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[1]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +949,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{1}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Hello) GetRegistration() *Signed {
@@ -928,7 +990,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[2]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1002,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[2]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1015,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{2}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Heartbeat) GetReplyRequested() bool {
@@ -1029,7 +1091,7 @@ type LinkHealth struct {
 
 func (x *LinkHealth) Reset() {
 	*x = LinkHealth{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1103,7 @@ func (x *LinkHealth) String() string {
 func (*LinkHealth) ProtoMessage() {}
 
 func (x *LinkHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1116,7 @@ func (x *LinkHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHealth.ProtoReflect.Descriptor instead.
 func (*LinkHealth) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{3}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LinkHealth) GetSilentHostCount() uint32 {
@@ -1130,7 +1192,7 @@ type FeedStatus struct {
 
 func (x *FeedStatus) Reset() {
 	*x = FeedStatus{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1204,7 @@ func (x *FeedStatus) String() string {
 func (*FeedStatus) ProtoMessage() {}
 
 func (x *FeedStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1217,7 @@ func (x *FeedStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
 func (*FeedStatus) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{4}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeedStatus) GetCurrent() bool {
@@ -1199,7 +1261,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1273,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1286,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Challenge) GetNonce() uint64 {
@@ -1250,7 +1312,7 @@ type AddressConflict struct {
 
 func (x *AddressConflict) Reset() {
 	*x = AddressConflict{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1324,7 @@ func (x *AddressConflict) String() string {
 func (*AddressConflict) ProtoMessage() {}
 
 func (x *AddressConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1337,7 @@ func (x *AddressConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressConflict.ProtoReflect.Descriptor instead.
 func (*AddressConflict) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{7}
 }
 
 // AddressQuery goes from a host to a gateway, which answers with an AddressReply once it has had the directory's snapshot.
@@ -1288,7 +1350,7 @@ type AddressQuery struct {
 
 func (x *AddressQuery) Reset() {
 	*x = AddressQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1362,7 @@ func (x *AddressQuery) String() string {
 func (*AddressQuery) ProtoMessage() {}
 
 func (x *AddressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1375,7 @@ func (x *AddressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressQuery.ProtoReflect.Descriptor instead.
 func (*AddressQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{7}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AddressQuery) GetIngressAddress() []byte {
@@ -1335,7 +1397,7 @@ type AddressReply struct {
 
 func (x *AddressReply) Reset() {
 	*x = AddressReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1409,7 @@ func (x *AddressReply) String() string {
 func (*AddressReply) ProtoMessage() {}
 
 func (x *AddressReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1422,7 @@ func (x *AddressReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressReply.ProtoReflect.Descriptor instead.
 func (*AddressReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{8}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AddressReply) GetIngressAddress() []byte {
@@ -1389,7 +1451,7 @@ type GatewayQuery struct {
 
 func (x *GatewayQuery) Reset() {
 	*x = GatewayQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1463,7 @@ func (x *GatewayQuery) String() string {
 func (*GatewayQuery) ProtoMessage() {}
 
 func (x *GatewayQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1476,7 @@ func (x *GatewayQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayQuery.ProtoReflect.Descriptor instead.
 func (*GatewayQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{9}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GatewayQuery) GetKnownIncarnations() []uint64 {
@@ -1446,7 +1508,7 @@ type LocationUpdate struct {
 
 func (x *LocationUpdate) Reset() {
 	*x = LocationUpdate{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1520,7 @@ func (x *LocationUpdate) String() string {
 func (*LocationUpdate) ProtoMessage() {}
 
 func (x *LocationUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1533,7 @@ func (x *LocationUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationUpdate.ProtoReflect.Descriptor instead.
 func (*LocationUpdate) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{10}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LocationUpdate) GetLocation() *Location {
@@ -1516,7 +1578,7 @@ type LocationAck struct {
 
 func (x *LocationAck) Reset() {
 	*x = LocationAck{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1590,7 @@ func (x *LocationAck) String() string {
 func (*LocationAck) ProtoMessage() {}
 
 func (x *LocationAck) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1603,7 @@ func (x *LocationAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationAck.ProtoReflect.Descriptor instead.
 func (*LocationAck) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{11}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LocationAck) GetLocation() *Location {
@@ -1576,7 +1638,7 @@ type LocationProbe struct {
 
 func (x *LocationProbe) Reset() {
 	*x = LocationProbe{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1650,7 @@ func (x *LocationProbe) String() string {
 func (*LocationProbe) ProtoMessage() {}
 
 func (x *LocationProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1663,7 @@ func (x *LocationProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationProbe.ProtoReflect.Descriptor instead.
 func (*LocationProbe) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LocationProbe) GetVmId() []byte {
@@ -1621,7 +1683,7 @@ type UnknownVM struct {
 
 func (x *UnknownVM) Reset() {
 	*x = UnknownVM{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1695,7 @@ func (x *UnknownVM) String() string {
 func (*UnknownVM) ProtoMessage() {}
 
 func (x *UnknownVM) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1708,7 @@ func (x *UnknownVM) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownVM.ProtoReflect.Descriptor instead.
 func (*UnknownVM) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UnknownVM) GetVmId() []byte {
@@ -1670,7 +1732,7 @@ type RateLimit struct {
 
 func (x *RateLimit) Reset() {
 	*x = RateLimit{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1744,7 @@ func (x *RateLimit) String() string {
 func (*RateLimit) ProtoMessage() {}
 
 func (x *RateLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1757,7 @@ func (x *RateLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateLimit.ProtoReflect.Descriptor instead.
 func (*RateLimit) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RateLimit) GetVmId() []byte {
@@ -1733,7 +1795,7 @@ type InventoryQuery struct {
 
 func (x *InventoryQuery) Reset() {
 	*x = InventoryQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1807,7 @@ func (x *InventoryQuery) String() string {
 func (*InventoryQuery) ProtoMessage() {}
 
 func (x *InventoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1820,7 @@ func (x *InventoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryQuery.ProtoReflect.Descriptor instead.
 func (*InventoryQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InventoryQuery) GetRound() uint64 {
@@ -1798,7 +1860,7 @@ type InventoryReply struct {
 
 func (x *InventoryReply) Reset() {
 	*x = InventoryReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1872,7 @@ func (x *InventoryReply) String() string {
 func (*InventoryReply) ProtoMessage() {}
 
 func (x *InventoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1885,7 @@ func (x *InventoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReply.ProtoReflect.Descriptor instead.
 func (*InventoryReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InventoryReply) GetRound() uint64 {
@@ -1865,7 +1927,7 @@ type IncomingDomain struct {
 
 func (x *IncomingDomain) Reset() {
 	*x = IncomingDomain{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1939,7 @@ func (x *IncomingDomain) String() string {
 func (*IncomingDomain) ProtoMessage() {}
 
 func (x *IncomingDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1952,7 @@ func (x *IncomingDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncomingDomain.ProtoReflect.Descriptor instead.
 func (*IncomingDomain) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IncomingDomain) GetGrant() *Signed {
@@ -1912,7 +1974,7 @@ type AbandonedDomain struct {
 
 func (x *AbandonedDomain) Reset() {
 	*x = AbandonedDomain{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +1986,7 @@ func (x *AbandonedDomain) String() string {
 func (*AbandonedDomain) ProtoMessage() {}
 
 func (x *AbandonedDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +1999,7 @@ func (x *AbandonedDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonedDomain.ProtoReflect.Descriptor instead.
 func (*AbandonedDomain) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AbandonedDomain) GetUuid() string {
@@ -1974,7 +2036,7 @@ type DomainConnections struct {
 
 func (x *DomainConnections) Reset() {
 	*x = DomainConnections{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2048,7 @@ func (x *DomainConnections) String() string {
 func (*DomainConnections) ProtoMessage() {}
 
 func (x *DomainConnections) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2061,7 @@ func (x *DomainConnections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainConnections.ProtoReflect.Descriptor instead.
 func (*DomainConnections) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DomainConnections) GetVmId() []byte {
@@ -2064,7 +2126,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2138,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2151,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GrantRequest) GetVmId() []byte {
@@ -2117,7 +2179,7 @@ type FallbackAck struct {
 
 func (x *FallbackAck) Reset() {
 	*x = FallbackAck{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2191,7 @@ func (x *FallbackAck) String() string {
 func (*FallbackAck) ProtoMessage() {}
 
 func (x *FallbackAck) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2204,7 @@ func (x *FallbackAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FallbackAck.ProtoReflect.Descriptor instead.
 func (*FallbackAck) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FallbackAck) GetVmId() []byte {
@@ -2173,7 +2235,7 @@ type GuestQuery struct {
 
 func (x *GuestQuery) Reset() {
 	*x = GuestQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2247,7 @@ func (x *GuestQuery) String() string {
 func (*GuestQuery) ProtoMessage() {}
 
 func (x *GuestQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2260,7 @@ func (x *GuestQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestQuery.ProtoReflect.Descriptor instead.
 func (*GuestQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GuestQuery) GetVmId() []byte {
@@ -2234,7 +2296,7 @@ type GuestReply struct {
 
 func (x *GuestReply) Reset() {
 	*x = GuestReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2308,7 @@ func (x *GuestReply) String() string {
 func (*GuestReply) ProtoMessage() {}
 
 func (x *GuestReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2321,7 @@ func (x *GuestReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestReply.ProtoReflect.Descriptor instead.
 func (*GuestReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{23}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GuestReply) GetNonce() uint64 {
@@ -2300,7 +2362,7 @@ type SessionClaim struct {
 
 func (x *SessionClaim) Reset() {
 	*x = SessionClaim{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2374,7 @@ func (x *SessionClaim) String() string {
 func (*SessionClaim) ProtoMessage() {}
 
 func (x *SessionClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2387,7 @@ func (x *SessionClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionClaim.ProtoReflect.Descriptor instead.
 func (*SessionClaim) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{24}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SessionClaim) GetConnection() uint64 {
@@ -2402,7 +2464,7 @@ type SessionClaims struct {
 
 func (x *SessionClaims) Reset() {
 	*x = SessionClaims{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2476,7 @@ func (x *SessionClaims) String() string {
 func (*SessionClaims) ProtoMessage() {}
 
 func (x *SessionClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2489,7 @@ func (x *SessionClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionClaims.ProtoReflect.Descriptor instead.
 func (*SessionClaims) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{25}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SessionClaims) GetVmId() []byte {
@@ -2481,7 +2543,7 @@ type ReplayNotice struct {
 
 func (x *ReplayNotice) Reset() {
 	*x = ReplayNotice{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2555,7 @@ func (x *ReplayNotice) String() string {
 func (*ReplayNotice) ProtoMessage() {}
 
 func (x *ReplayNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2568,7 @@ func (x *ReplayNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayNotice.ProtoReflect.Descriptor instead.
 func (*ReplayNotice) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{26}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplayNotice) GetConnection() uint64 {
@@ -2554,7 +2616,7 @@ type TransferNotice struct {
 
 func (x *TransferNotice) Reset() {
 	*x = TransferNotice{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2628,7 @@ func (x *TransferNotice) String() string {
 func (*TransferNotice) ProtoMessage() {}
 
 func (x *TransferNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2641,7 @@ func (x *TransferNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferNotice.ProtoReflect.Descriptor instead.
 func (*TransferNotice) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{27}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TransferNotice) GetSuccessor() uint64 {
@@ -2632,7 +2694,7 @@ type ClaimResult struct {
 
 func (x *ClaimResult) Reset() {
 	*x = ClaimResult{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2706,7 @@ func (x *ClaimResult) String() string {
 func (*ClaimResult) ProtoMessage() {}
 
 func (x *ClaimResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2719,7 @@ func (x *ClaimResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResult.ProtoReflect.Descriptor instead.
 func (*ClaimResult) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{28}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClaimResult) GetClaim() *SessionClaim {
@@ -2707,7 +2769,7 @@ type ClaimResults struct {
 
 func (x *ClaimResults) Reset() {
 	*x = ClaimResults{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2781,7 @@ func (x *ClaimResults) String() string {
 func (*ClaimResults) ProtoMessage() {}
 
 func (x *ClaimResults) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2794,7 @@ func (x *ClaimResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResults.ProtoReflect.Descriptor instead.
 func (*ClaimResults) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{29}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClaimResults) GetVmId() []byte {
@@ -2771,7 +2833,7 @@ type HolderQuery struct {
 
 func (x *HolderQuery) Reset() {
 	*x = HolderQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2845,7 @@ func (x *HolderQuery) String() string {
 func (*HolderQuery) ProtoMessage() {}
 
 func (x *HolderQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2858,7 @@ func (x *HolderQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderQuery.ProtoReflect.Descriptor instead.
 func (*HolderQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{30}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HolderQuery) GetVmId() []byte {
@@ -2840,7 +2902,7 @@ type HolderDenial struct {
 
 func (x *HolderDenial) Reset() {
 	*x = HolderDenial{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2852,7 +2914,7 @@ func (x *HolderDenial) String() string {
 func (*HolderDenial) ProtoMessage() {}
 
 func (x *HolderDenial) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2865,7 +2927,7 @@ func (x *HolderDenial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderDenial.ProtoReflect.Descriptor instead.
 func (*HolderDenial) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{31}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HolderDenial) GetDenied() *HolderQuery {
@@ -2894,7 +2956,7 @@ type SilenceQuery struct {
 
 func (x *SilenceQuery) Reset() {
 	*x = SilenceQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +2968,7 @@ func (x *SilenceQuery) String() string {
 func (*SilenceQuery) ProtoMessage() {}
 
 func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +2981,7 @@ func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceQuery.ProtoReflect.Descriptor instead.
 func (*SilenceQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{32}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SilenceQuery) GetIncarnation() uint64 {
@@ -2949,7 +3011,7 @@ type SilenceConfirmation struct {
 
 func (x *SilenceConfirmation) Reset() {
 	*x = SilenceConfirmation{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3023,7 @@ func (x *SilenceConfirmation) String() string {
 func (*SilenceConfirmation) ProtoMessage() {}
 
 func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3036,7 @@ func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceConfirmation.ProtoReflect.Descriptor instead.
 func (*SilenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{33}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SilenceConfirmation) GetIncarnation() uint64 {
@@ -3011,7 +3073,7 @@ type SilenceObjection struct {
 
 func (x *SilenceObjection) Reset() {
 	*x = SilenceObjection{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3085,7 @@ func (x *SilenceObjection) String() string {
 func (*SilenceObjection) ProtoMessage() {}
 
 func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3098,7 @@ func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceObjection.ProtoReflect.Descriptor instead.
 func (*SilenceObjection) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{34}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SilenceObjection) GetIncarnation() uint64 {
@@ -3070,7 +3132,7 @@ type VerdictQuery struct {
 
 func (x *VerdictQuery) Reset() {
 	*x = VerdictQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3144,7 @@ func (x *VerdictQuery) String() string {
 func (*VerdictQuery) ProtoMessage() {}
 
 func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[35]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3157,7 @@ func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictQuery.ProtoReflect.Descriptor instead.
 func (*VerdictQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{35}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *VerdictQuery) GetIncarnation() uint64 {
@@ -3115,7 +3177,7 @@ type RebootQuery struct {
 
 func (x *RebootQuery) Reset() {
 	*x = RebootQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[36]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3189,7 @@ func (x *RebootQuery) String() string {
 func (*RebootQuery) ProtoMessage() {}
 
 func (x *RebootQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[36]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3202,7 @@ func (x *RebootQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
 func (*RebootQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{36}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RebootQuery) GetId() uint64 {
@@ -3167,7 +3229,7 @@ type RebootReply struct {
 
 func (x *RebootReply) Reset() {
 	*x = RebootReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[37]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3241,7 @@ func (x *RebootReply) String() string {
 func (*RebootReply) ProtoMessage() {}
 
 func (x *RebootReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[37]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +3254,7 @@ func (x *RebootReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
 func (*RebootReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{37}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RebootReply) GetId() uint64 {
@@ -3227,7 +3289,7 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x18ovgate/v1/failover.proto\x1a\x1bovgate/v1/publication.proto\"\xf1\x14\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x18ovgate/v1/failover.proto\x1a\x1bovgate/v1/publication.proto\"\xb4\x15\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -3246,7 +3308,8 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x10address_conflict\x18\r \x01(\v2\x1a.ovgate.v1.AddressConflictH\x00R\x0faddressConflict\x12J\n" +
 	"\x11connection_update\x18\x0e \x01(\v2\x1b.ovgate.v1.ConnectionUpdateH\x00R\x10connectionUpdate\x12A\n" +
 	"\x0econnection_ack\x18\x0f \x01(\v2\x18.ovgate.v1.ConnectionAckH\x00R\rconnectionAck\x12J\n" +
-	"\x11silence_objection\x18\x10 \x01(\v2\x1b.ovgate.v1.SilenceObjectionH\x00R\x10silenceObjection\x12>\n" +
+	"\x11silence_objection\x18\x10 \x01(\v2\x1b.ovgate.v1.SilenceObjectionH\x00R\x10silenceObjection\x12A\n" +
+	"\x11certificate_proof\x18\x88\x04 \x01(\v2\x11.ovgate.v1.SignedH\x00R\x10certificateProof\x12>\n" +
 	"\raddress_query\x18\x18 \x01(\v2\x17.ovgate.v1.AddressQueryH\x00R\faddressQuery\x12>\n" +
 	"\raddress_reply\x18\x19 \x01(\v2\x17.ovgate.v1.AddressReplyH\x00R\faddressReply\x12>\n" +
 	"\rgateway_query\x18\x1e \x01(\v2\x17.ovgate.v1.GatewayQueryH\x00R\fgatewayQuery\x128\n" +
@@ -3276,7 +3339,9 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x0ereplay_request\x18\xf7\x01 \x01(\v2\x18.ovgate.v1.ReplayRequestH\x00R\rreplayRequest\x129\n" +
 	"\vreplay_part\x18\xf8\x01 \x01(\v2\x15.ovgate.v1.ReplayPartH\x00R\n" +
 	"replayPartB\x06\n" +
-	"\x04body\"g\n" +
+	"\x04body\"4\n" +
+	"\x10CertificateProof\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
 	"\x0freply_requested\x18\x02 \x01(\bR\x0ereplyRequested\"\xdd\x02\n" +
@@ -3481,123 +3546,125 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(ClaimOutcome)(0),           // 1: ovgate.v1.ClaimOutcome
 	(*MeshMessage)(nil),         // 2: ovgate.v1.MeshMessage
-	(*Hello)(nil),               // 3: ovgate.v1.Hello
-	(*Heartbeat)(nil),           // 4: ovgate.v1.Heartbeat
-	(*LinkHealth)(nil),          // 5: ovgate.v1.LinkHealth
-	(*FeedStatus)(nil),          // 6: ovgate.v1.FeedStatus
-	(*Challenge)(nil),           // 7: ovgate.v1.Challenge
-	(*AddressConflict)(nil),     // 8: ovgate.v1.AddressConflict
-	(*AddressQuery)(nil),        // 9: ovgate.v1.AddressQuery
-	(*AddressReply)(nil),        // 10: ovgate.v1.AddressReply
-	(*GatewayQuery)(nil),        // 11: ovgate.v1.GatewayQuery
-	(*LocationUpdate)(nil),      // 12: ovgate.v1.LocationUpdate
-	(*LocationAck)(nil),         // 13: ovgate.v1.LocationAck
-	(*LocationProbe)(nil),       // 14: ovgate.v1.LocationProbe
-	(*UnknownVM)(nil),           // 15: ovgate.v1.UnknownVM
-	(*RateLimit)(nil),           // 16: ovgate.v1.RateLimit
-	(*InventoryQuery)(nil),      // 17: ovgate.v1.InventoryQuery
-	(*InventoryReply)(nil),      // 18: ovgate.v1.InventoryReply
-	(*IncomingDomain)(nil),      // 19: ovgate.v1.IncomingDomain
-	(*AbandonedDomain)(nil),     // 20: ovgate.v1.AbandonedDomain
-	(*DomainConnections)(nil),   // 21: ovgate.v1.DomainConnections
-	(*GrantRequest)(nil),        // 22: ovgate.v1.GrantRequest
-	(*FallbackAck)(nil),         // 23: ovgate.v1.FallbackAck
-	(*GuestQuery)(nil),          // 24: ovgate.v1.GuestQuery
-	(*GuestReply)(nil),          // 25: ovgate.v1.GuestReply
-	(*SessionClaim)(nil),        // 26: ovgate.v1.SessionClaim
-	(*SessionClaims)(nil),       // 27: ovgate.v1.SessionClaims
-	(*ReplayNotice)(nil),        // 28: ovgate.v1.ReplayNotice
-	(*TransferNotice)(nil),      // 29: ovgate.v1.TransferNotice
-	(*ClaimResult)(nil),         // 30: ovgate.v1.ClaimResult
-	(*ClaimResults)(nil),        // 31: ovgate.v1.ClaimResults
-	(*HolderQuery)(nil),         // 32: ovgate.v1.HolderQuery
-	(*HolderDenial)(nil),        // 33: ovgate.v1.HolderDenial
-	(*SilenceQuery)(nil),        // 34: ovgate.v1.SilenceQuery
-	(*SilenceConfirmation)(nil), // 35: ovgate.v1.SilenceConfirmation
-	(*SilenceObjection)(nil),    // 36: ovgate.v1.SilenceObjection
-	(*VerdictQuery)(nil),        // 37: ovgate.v1.VerdictQuery
-	(*RebootQuery)(nil),         // 38: ovgate.v1.RebootQuery
-	(*RebootReply)(nil),         // 39: ovgate.v1.RebootReply
-	(*Signed)(nil),              // 40: ovgate.v1.Signed
-	(*ConnectionUpdate)(nil),    // 41: ovgate.v1.ConnectionUpdate
-	(*ConnectionAck)(nil),       // 42: ovgate.v1.ConnectionAck
-	(*HealthReport)(nil),        // 43: ovgate.v1.HealthReport
-	(*FailoverQuery)(nil),       // 44: ovgate.v1.FailoverQuery
-	(*FailoverAnswer)(nil),      // 45: ovgate.v1.FailoverAnswer
-	(*ReplayRequest)(nil),       // 46: ovgate.v1.ReplayRequest
-	(*ReplayPart)(nil),          // 47: ovgate.v1.ReplayPart
-	(*Location)(nil),            // 48: ovgate.v1.Location
-	(*ConnectionProgress)(nil),  // 49: ovgate.v1.ConnectionProgress
+	(*CertificateProof)(nil),    // 3: ovgate.v1.CertificateProof
+	(*Hello)(nil),               // 4: ovgate.v1.Hello
+	(*Heartbeat)(nil),           // 5: ovgate.v1.Heartbeat
+	(*LinkHealth)(nil),          // 6: ovgate.v1.LinkHealth
+	(*FeedStatus)(nil),          // 7: ovgate.v1.FeedStatus
+	(*Challenge)(nil),           // 8: ovgate.v1.Challenge
+	(*AddressConflict)(nil),     // 9: ovgate.v1.AddressConflict
+	(*AddressQuery)(nil),        // 10: ovgate.v1.AddressQuery
+	(*AddressReply)(nil),        // 11: ovgate.v1.AddressReply
+	(*GatewayQuery)(nil),        // 12: ovgate.v1.GatewayQuery
+	(*LocationUpdate)(nil),      // 13: ovgate.v1.LocationUpdate
+	(*LocationAck)(nil),         // 14: ovgate.v1.LocationAck
+	(*LocationProbe)(nil),       // 15: ovgate.v1.LocationProbe
+	(*UnknownVM)(nil),           // 16: ovgate.v1.UnknownVM
+	(*RateLimit)(nil),           // 17: ovgate.v1.RateLimit
+	(*InventoryQuery)(nil),      // 18: ovgate.v1.InventoryQuery
+	(*InventoryReply)(nil),      // 19: ovgate.v1.InventoryReply
+	(*IncomingDomain)(nil),      // 20: ovgate.v1.IncomingDomain
+	(*AbandonedDomain)(nil),     // 21: ovgate.v1.AbandonedDomain
+	(*DomainConnections)(nil),   // 22: ovgate.v1.DomainConnections
+	(*GrantRequest)(nil),        // 23: ovgate.v1.GrantRequest
+	(*FallbackAck)(nil),         // 24: ovgate.v1.FallbackAck
+	(*GuestQuery)(nil),          // 25: ovgate.v1.GuestQuery
+	(*GuestReply)(nil),          // 26: ovgate.v1.GuestReply
+	(*SessionClaim)(nil),        // 27: ovgate.v1.SessionClaim
+	(*SessionClaims)(nil),       // 28: ovgate.v1.SessionClaims
+	(*ReplayNotice)(nil),        // 29: ovgate.v1.ReplayNotice
+	(*TransferNotice)(nil),      // 30: ovgate.v1.TransferNotice
+	(*ClaimResult)(nil),         // 31: ovgate.v1.ClaimResult
+	(*ClaimResults)(nil),        // 32: ovgate.v1.ClaimResults
+	(*HolderQuery)(nil),         // 33: ovgate.v1.HolderQuery
+	(*HolderDenial)(nil),        // 34: ovgate.v1.HolderDenial
+	(*SilenceQuery)(nil),        // 35: ovgate.v1.SilenceQuery
+	(*SilenceConfirmation)(nil), // 36: ovgate.v1.SilenceConfirmation
+	(*SilenceObjection)(nil),    // 37: ovgate.v1.SilenceObjection
+	(*VerdictQuery)(nil),        // 38: ovgate.v1.VerdictQuery
+	(*RebootQuery)(nil),         // 39: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 40: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 41: ovgate.v1.Signed
+	(*ConnectionUpdate)(nil),    // 42: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),       // 43: ovgate.v1.ConnectionAck
+	(*HealthReport)(nil),        // 44: ovgate.v1.HealthReport
+	(*FailoverQuery)(nil),       // 45: ovgate.v1.FailoverQuery
+	(*FailoverAnswer)(nil),      // 46: ovgate.v1.FailoverAnswer
+	(*ReplayRequest)(nil),       // 47: ovgate.v1.ReplayRequest
+	(*ReplayPart)(nil),          // 48: ovgate.v1.ReplayPart
+	(*Location)(nil),            // 49: ovgate.v1.Location
+	(*ConnectionProgress)(nil),  // 50: ovgate.v1.ConnectionProgress
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
-	4,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
-	12, // 1: ovgate.v1.MeshMessage.location_update:type_name -> ovgate.v1.LocationUpdate
-	13, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
-	14, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
-	15, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
-	34, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
-	35, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
-	37, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	40, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	38, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
-	39, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
-	7,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
-	8,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
-	41, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
-	42, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
-	36, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
-	9,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
-	10, // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
-	11, // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
-	40, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
-	17, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
-	18, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
-	16, // 22: ovgate.v1.MeshMessage.rate_limit:type_name -> ovgate.v1.RateLimit
-	19, // 23: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
-	21, // 24: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
-	22, // 25: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
-	40, // 26: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
-	20, // 27: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
-	24, // 28: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
-	25, // 29: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
-	40, // 30: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
-	23, // 31: ovgate.v1.MeshMessage.fallback_ack:type_name -> ovgate.v1.FallbackAck
-	27, // 32: ovgate.v1.MeshMessage.session_claims:type_name -> ovgate.v1.SessionClaims
-	31, // 33: ovgate.v1.MeshMessage.claim_results:type_name -> ovgate.v1.ClaimResults
-	32, // 34: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
-	33, // 35: ovgate.v1.MeshMessage.holder_denial:type_name -> ovgate.v1.HolderDenial
-	43, // 36: ovgate.v1.MeshMessage.health_report:type_name -> ovgate.v1.HealthReport
-	44, // 37: ovgate.v1.MeshMessage.failover_query:type_name -> ovgate.v1.FailoverQuery
-	45, // 38: ovgate.v1.MeshMessage.failover_answer:type_name -> ovgate.v1.FailoverAnswer
-	46, // 39: ovgate.v1.MeshMessage.replay_request:type_name -> ovgate.v1.ReplayRequest
-	47, // 40: ovgate.v1.MeshMessage.replay_part:type_name -> ovgate.v1.ReplayPart
-	40, // 41: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	6,  // 42: ovgate.v1.Heartbeat.feed_status:type_name -> ovgate.v1.FeedStatus
-	5,  // 43: ovgate.v1.Heartbeat.link_health:type_name -> ovgate.v1.LinkHealth
-	40, // 44: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
-	48, // 45: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 46: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	48, // 47: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	48, // 48: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
-	40, // 49: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
-	49, // 50: ovgate.v1.SessionClaim.progress:type_name -> ovgate.v1.ConnectionProgress
-	26, // 51: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
-	29, // 52: ovgate.v1.SessionClaims.notice:type_name -> ovgate.v1.TransferNotice
-	28, // 53: ovgate.v1.SessionClaims.replay_notice:type_name -> ovgate.v1.ReplayNotice
-	26, // 54: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
-	1,  // 55: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
-	30, // 56: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
-	32, // 57: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	5,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
+	13, // 1: ovgate.v1.MeshMessage.location_update:type_name -> ovgate.v1.LocationUpdate
+	14, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
+	15, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
+	16, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
+	35, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
+	36, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
+	38, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
+	41, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	39, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	40, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	8,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
+	9,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
+	42, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
+	43, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
+	37, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
+	41, // 16: ovgate.v1.MeshMessage.certificate_proof:type_name -> ovgate.v1.Signed
+	10, // 17: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
+	11, // 18: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
+	12, // 19: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
+	41, // 20: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
+	18, // 21: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
+	19, // 22: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
+	17, // 23: ovgate.v1.MeshMessage.rate_limit:type_name -> ovgate.v1.RateLimit
+	20, // 24: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
+	22, // 25: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
+	23, // 26: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
+	41, // 27: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
+	21, // 28: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
+	25, // 29: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
+	26, // 30: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
+	41, // 31: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
+	24, // 32: ovgate.v1.MeshMessage.fallback_ack:type_name -> ovgate.v1.FallbackAck
+	28, // 33: ovgate.v1.MeshMessage.session_claims:type_name -> ovgate.v1.SessionClaims
+	32, // 34: ovgate.v1.MeshMessage.claim_results:type_name -> ovgate.v1.ClaimResults
+	33, // 35: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
+	34, // 36: ovgate.v1.MeshMessage.holder_denial:type_name -> ovgate.v1.HolderDenial
+	44, // 37: ovgate.v1.MeshMessage.health_report:type_name -> ovgate.v1.HealthReport
+	45, // 38: ovgate.v1.MeshMessage.failover_query:type_name -> ovgate.v1.FailoverQuery
+	46, // 39: ovgate.v1.MeshMessage.failover_answer:type_name -> ovgate.v1.FailoverAnswer
+	47, // 40: ovgate.v1.MeshMessage.replay_request:type_name -> ovgate.v1.ReplayRequest
+	48, // 41: ovgate.v1.MeshMessage.replay_part:type_name -> ovgate.v1.ReplayPart
+	41, // 42: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	7,  // 43: ovgate.v1.Heartbeat.feed_status:type_name -> ovgate.v1.FeedStatus
+	6,  // 44: ovgate.v1.Heartbeat.link_health:type_name -> ovgate.v1.LinkHealth
+	41, // 45: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	49, // 46: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 47: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	49, // 48: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	49, // 49: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
+	41, // 50: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
+	50, // 51: ovgate.v1.SessionClaim.progress:type_name -> ovgate.v1.ConnectionProgress
+	27, // 52: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
+	30, // 53: ovgate.v1.SessionClaims.notice:type_name -> ovgate.v1.TransferNotice
+	29, // 54: ovgate.v1.SessionClaims.replay_notice:type_name -> ovgate.v1.ReplayNotice
+	27, // 55: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
+	1,  // 56: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
+	31, // 57: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
+	33, // 58: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -3625,6 +3692,7 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_ConnectionUpdate)(nil),
 		(*MeshMessage_ConnectionAck)(nil),
 		(*MeshMessage_SilenceObjection)(nil),
+		(*MeshMessage_CertificateProof)(nil),
 		(*MeshMessage_AddressQuery)(nil),
 		(*MeshMessage_AddressReply)(nil),
 		(*MeshMessage_GatewayQuery)(nil),
@@ -3657,7 +3725,7 @@ func file_ovgate_v1_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
