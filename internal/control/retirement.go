@@ -27,7 +27,7 @@ type retirement struct {
 	untrustedSince map[string]time.Time
 
 	mutex sync.Mutex
-	// presented holds the certificate of each gateway's last report to this process.
+	// presented holds the certificate of each gateway's last report or CertificateProof to this process.
 	presented map[gatewayKey]*x509.Certificate
 }
 

@@ -129,7 +129,7 @@ func TestRestoreFromBeforeAReplacementOfTheCAAwaitsACutOffHost(t *testing.T) {
 }
 
 func TestRenewedGatewayKeepsItsSessionsWithoutTheControlPlane(t *testing.T) {
-	for _, event := range []string{"retirement", "restore"} {
+	for _, event := range []string{"retirement", "restore", "early partition"} {
 		t.Run(event, func(t *testing.T) {
 			test := startWebTest(t)
 			session := test.OpenEchoSession("web", "gateway-1")
@@ -137,11 +137,16 @@ func TestRenewedGatewayKeepsItsSessionsWithoutTheControlPlane(t *testing.T) {
 			test.runRotationStep(adminDirectory, "add")
 			test.logIn()
 			rollBack := test.takeBackup()
-			test.runRotationStep(adminDirectory, "activate")
-			// The confirmation is a report after the reload, which the control node stores within a second.
-			test.RunOvgate("gateway", "drain", "gateway-1")
-			time.Sleep(2 * time.Second)
-			test.RunSim("fault", "partition", "gateway-1", "controls")
+			if event == "early partition" {
+				test.RunSim("fault", "partition", "gateway-1", "controls")
+				test.runRotationStep(adminDirectory, "activate")
+			} else {
+				test.runRotationStep(adminDirectory, "activate")
+				// The confirmation is a report after the reload, which the control node stores within a second.
+				test.RunOvgate("gateway", "drain", "gateway-1")
+				time.Sleep(2 * time.Second)
+				test.RunSim("fault", "partition", "gateway-1", "controls")
+			}
 			test.runRotationStep(adminDirectory, "retire")
 			if event == "restore" {
 				rollBack()
@@ -153,23 +158,5 @@ func TestRenewedGatewayKeepsItsSessionsWithoutTheControlPlane(t *testing.T) {
 			}
 			harness.RequireEcho(t, session)
 		})
-	}
-}
-
-// A fix keeps the session. Remove the known issue then.
-func TestKnownBugRetirementRevokesARenewedGatewayThatIsCutOff(t *testing.T) {
-	test := startWebTest(t)
-	session := test.OpenEchoSession("web", "gateway-1")
-	adminDirectory := test.copyClusterDirectory()
-	test.runRotationStep(adminDirectory, "add")
-	test.logIn()
-	test.RunSim("fault", "partition", "gateway-1", "controls")
-	test.runRotationStep(adminDirectory, "activate")
-	harness.RequireEcho(t, session)
-	test.runRotationStep(adminDirectory, "retire")
-	select {
-	case <-session.Done():
-	case <-time.After(time.Minute):
-		t.Fatal("the session is still open")
 	}
 }

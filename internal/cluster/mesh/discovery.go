@@ -66,6 +66,11 @@ func (mesh *Mesh) handleDiscovery(sender *Peer, message *ovgatev1.MeshMessage) b
 		if err != nil {
 			slog.Debug("discovered gateway refused", "sender", sender.Name, "error", err)
 		}
+	case *ovgatev1.MeshMessage_CertificateProof:
+		if mesh.self.Role == ovgatev1.Role_ROLE_CONTROL {
+			return false
+		}
+		mesh.relayCertificateProof(sender, message)
 	default:
 		return false
 	}
