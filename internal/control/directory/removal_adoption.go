@@ -55,6 +55,8 @@ func NewRemovalAdoption(revocation *ovgatev1.Revocation, sign SignFunc) Mutation
 		_, err := transaction.RemoveIncarnations(gateways, nil, sign)
 		if transaction.Drains[name] != nil && transaction.GetLastGeneration(name) == 0 {
 			transaction.setRecord(drainKey+name, nil)
+		} else if err == nil && transaction.isDrainOfRemovedNode(name, transaction.Drains[name]) {
+			err = transaction.SetDrain(&ovgatev1.Drain{Gateway: name})
 		}
 		return err
 	}
