@@ -81,7 +81,7 @@ func New(config Config) *Broker {
 	metrics := promauto.With(config.Metrics)
 	return &Broker{
 		config: config, limiter: NewTenantLimiter(config.TenantTicketRate), random: rand.New(runtimeSource{}),
-		waiters: &waiterSet{directory: config.Directory, fleet: config.Fleet, limit: config.MaxWaiterCount, waiters: map[*waiter]struct{}{}},
+		waiters: &waiterSet{directory: config.Directory, fleet: config.Fleet, limit: config.MaxWaiterCount, waiters: map[*waiter]struct{}{}, tenantCounts: map[string]int{}},
 		requestCount: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "ovgate_broker_requests_total", Help: "Ticket requests and waits for a host, by result: issued, wait_ended or an error code.",
 		}, []string{"result"}),
@@ -125,7 +125,7 @@ func (broker *Broker) IssueTickets(ctx context.Context, request *ovgatev1.IssueT
 	if denied == nil {
 		response, denied = broker.signOffers(current)
 	} else if denied.unreachableVMs != nil {
-		denied.acceptsWait = broker.waiters.hasCapacity()
+		denied.acceptsWait = broker.waiters.hasCapacity(denied.unreachableVMs[0].Tenant)
 		denied.retryAfter = max(denied.retryAfter, broker.silences.recordRefusal(denied.unreachableVMs[0], startTime, !denied.acceptsWait))
 	}
 	broker.recordAttempt(ctx, current, denied)

@@ -51,7 +51,8 @@ func isHeardByAny(gateways []*Gateway, location *ovgatev1.Location) bool {
 // silenceTable knows since when requests have found each host unreachable. The zero value is ready for concurrent use.
 type silenceTable struct {
 	mutex sync.Mutex
-	// silences is keyed by the host's name, or by "/" and the ID of a VM without a host.
+	// silences is keyed by the host's name, or by "/" and the ID of a VM without a host. The VM's tenant and "/" precede
+	// that, so that a delay does not show another tenant's requests.
 	silences map[string]silence
 	sweptAt  time.Time
 }
@@ -61,7 +62,7 @@ type silence struct{ firstRefusalAt, lastRefusalAt time.Time }
 // recordRefusal returns the retry delay for a request that has found vm unreachable.
 func (table *silenceTable) recordRefusal(vm *ovgatev1.StoredVM, now time.Time, isCrowded bool) time.Duration {
 	hasEnded := func(_ string, known silence) bool { return now.Sub(known.lastRefusalAt) > silenceRetention }
-	key := cmp.Or(vm.Location.Host, "/"+string(vm.Location.VmId))
+	key := vm.Tenant + "/" + cmp.Or(vm.Location.Host, "/"+string(vm.Location.VmId))
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if table.silences == nil {

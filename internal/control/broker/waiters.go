@@ -41,33 +41,68 @@ type waiterSet struct {
 	fleet     *Fleet
 	limit     int
 
-	mutex      sync.Mutex // taken after the directory's lock
-	waiters    map[*waiter]struct{}
-	isChecking bool
+	mutex   sync.Mutex // taken after the directory's lock
+	waiters map[*waiter]struct{}
+	// tenantCounts has the number of waiters of each tenant that has any.
+	tenantCounts map[string]int
+	isChecking   bool
 }
 
 type waiter struct {
 	vms []*ovgatev1.StoredVM
 	// changed is closed when one of vms has a new record, or a gateway hears its hosts.
 	changed chan struct{}
+	// evicted is closed when another tenant's waiter replaces this one.
+	evicted chan struct{}
 }
 
-func (set *waiterSet) hasCapacity() bool {
+func (current *waiter) getTenant() string { return current.vms[0].Tenant }
+
+func (set *waiterSet) hasCapacity(tenant string) bool {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	return len(set.waiters) < set.limit
+	return len(set.waiters) < set.limit || set.findLargerTenantLocked(tenant) != ""
+}
+
+// findLargerTenantLocked returns the tenant with the most waiters if it has at least two more than tenant, and otherwise "".
+func (set *waiterSet) findLargerTenantLocked(tenant string) (largest string) {
+	largestCount := set.tenantCounts[tenant] + 1
+	for name, count := range set.tenantCounts {
+		if count > largestCount {
+			largest, largestCount = name, count
+		}
+	}
+	return largest
+}
+
+// evictWaiterLocked reports whether it has made room for a waiter of tenant.
+func (set *waiterSet) evictWaiterLocked(tenant string) bool {
+	largest := set.findLargerTenantLocked(tenant)
+	if largest == "" {
+		return false
+	}
+	for current := range set.waiters {
+		if current.getTenant() == largest {
+			close(current.evicted)
+			set.removeWaiterLocked(current)
+			break
+		}
+	}
+	return true
 }
 
 // waitForChange reports false after maxHostWait, and with an error.
 func (set *waiterSet) waitForChange(ctx context.Context, vms []*ovgatev1.StoredVM) (bool, error) {
-	added := &waiter{vms: vms, changed: make(chan struct{})}
+	added := &waiter{vms: vms, changed: make(chan struct{}), evicted: make(chan struct{})}
 	if !set.addWaiter(added) {
-		return false, directory.NewError(connect.CodeResourceExhausted, "this broker holds its limit of %d requests for unreachable VMs", set.limit)
+		return false, set.newLimitError()
 	}
 	defer set.removeWaiter(added)
 	select {
 	case <-added.changed:
 		return true, nil
+	case <-added.evicted:
+		return false, set.newLimitError()
 	case <-time.After(maxHostWait):
 		return false, nil
 	case <-ctx.Done():
@@ -75,13 +110,18 @@ func (set *waiterSet) waitForChange(ctx context.Context, vms []*ovgatev1.StoredV
 	}
 }
 
+func (set *waiterSet) newLimitError() error {
+	return directory.NewError(connect.CodeResourceExhausted, "this broker holds its limit of %d requests for unreachable VMs", set.limit)
+}
+
 func (set *waiterSet) addWaiter(added *waiter) bool {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	if len(set.waiters) >= set.limit {
+	if len(set.waiters) >= set.limit && !set.evictWaiterLocked(added.getTenant()) {
 		return false
 	}
 	set.waiters[added] = struct{}{}
+	set.tenantCounts[added.getTenant()]++
 	if !set.isChecking {
 		set.isChecking = true
 		go set.runChecks()
@@ -92,7 +132,18 @@ func (set *waiterSet) addWaiter(added *waiter) bool {
 func (set *waiterSet) removeWaiter(removed *waiter) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
+	set.removeWaiterLocked(removed)
+}
+
+func (set *waiterSet) removeWaiterLocked(removed *waiter) {
+	if _, isWaiting := set.waiters[removed]; !isWaiting {
+		return
+	}
 	delete(set.waiters, removed)
+	tenant := removed.getTenant()
+	if set.tenantCounts[tenant]--; set.tenantCounts[tenant] == 0 {
+		delete(set.tenantCounts, tenant)
+	}
 }
 
 func (set *waiterSet) runChecks() {
@@ -122,7 +173,7 @@ func (set *waiterSet) releaseChangedWaiters(state *directory.State, now time.Tim
 	for current := range set.waiters {
 		if slices.ContainsFunc(current.vms, hasChanged) {
 			close(current.changed)
-			delete(set.waiters, current)
+			set.removeWaiterLocked(current)
 		}
 	}
 	set.isChecking = len(set.waiters) > 0

@@ -55,7 +55,7 @@ func TestEndedSilencesAreForgotten(t *testing.T) {
 	table, now := &silenceTable{}, time.Now()
 	table.recordRefusal(&ovgatev1.StoredVM{Location: &ovgatev1.Location{Host: "host-0"}}, now, false)
 	table.recordRefusal(&ovgatev1.StoredVM{Location: &ovgatev1.Location{Host: "host-1"}}, now.Add(time.Minute), false)
-	if hosts := slices.Collect(maps.Keys(table.silences)); !slices.Equal(hosts, []string{"host-1"}) {
+	if hosts := slices.Collect(maps.Keys(table.silences)); !slices.Equal(hosts, []string{"/host-1"}) {
 		t.Errorf("the table has %q, expected only host-1", hosts)
 	}
 }
@@ -155,5 +155,32 @@ func TestWaitersAreBounded(t *testing.T) {
 		if _, failure := f.requestTickets("red", webRequest); !failure.AcceptsWait {
 			t.Errorf("the failure is %v after the waits have ended, expected accepts_wait", failure)
 		}
+	})
+}
+
+func TestOneTenantsWaitersAndRefusalsDoNotAffectAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1000)
+		f.setHeardHosts()
+		f.requestTickets("red", webRequest)
+		time.Sleep(maxCrowdedDelay)
+		results := make(chan error, 2)
+		for range cap(results) {
+			go func() {
+				_, err := f.waitForHost("red")
+				results <- err
+			}()
+		}
+		synctest.Wait()
+		if _, failure := f.requestTickets("blue", webRequest); !failure.AcceptsWait || failure.RetryAfterMs != 250 {
+			t.Errorf("the other tenant's failure is %v, expected accepts_wait and a retry delay of 250 ms", failure)
+		}
+		if isTimedOut, err := f.waitForHost("blue"); !isTimedOut || err != nil {
+			t.Errorf("the other tenant's wait ended with timed_out %t and the error %v, expected a timeout", isTimedOut, err)
+		}
+		if first, second := <-results, <-results; connect.CodeOf(first) != connect.CodeResourceExhausted || second != nil {
+			t.Errorf("the first tenant's waits ended with %v and %v, expected one eviction", first, second)
+		}
+		time.Sleep(maxHostWait)
 	})
 }
