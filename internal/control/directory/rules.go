@@ -95,15 +95,21 @@ func SplitRestrictions(restrictions []string) (vms, rules []string) {
 // IsRestricted reports whether the token may reach only some targets of its tenant.
 func (caller Caller) IsRestricted() bool { return len(caller.Vms)+len(caller.Allow) > 0 }
 
+func (caller Caller) listsVM(name string) bool {
+	return slices.ContainsFunc(caller.Vms, func(listed string) bool {
+		return listed == name || caller.IgnoresVmCase && strings.EqualFold(listed, name)
+	})
+}
+
 // AllowsVM reports whether the token may reach any port of the named VM. It cannot see the other VMs.
 func (caller Caller) AllowsVM(name string) bool {
-	return !caller.IsRestricted() || slices.Contains(caller.Vms, name) ||
+	return !caller.IsRestricted() || caller.listsVM(name) ||
 		slices.ContainsFunc(caller.Allow, func(text string) bool { return parseRule(text).matchesTarget(name) })
 }
 
 // allowsPorts reports whether the token may reach every port from firstPort to lastPort of target.
 func (caller Caller) allowsPorts(target string, firstPort, lastPort int) bool {
-	if !caller.IsRestricted() || slices.Contains(caller.Vms, target) {
+	if !caller.IsRestricted() || caller.listsVM(target) {
 		return true
 	}
 	var matches []rule

@@ -63,9 +63,13 @@ func (transaction *Transaction) CreateToken(stored *ovgatev1.StoredToken) error 
 	if err := cmp.Or(ValidateUserLength(token.User), validateRestrictions(token), transaction.checkRuleSupport(token)); err != nil {
 		return err
 	}
+	// No later VM can differ from another only in case.
+	token.IgnoresVmCase = len(token.Vms) > 0
 	for index, name := range token.Vms {
 		if spellings := transaction.vmsByName.listSpellings(token.Tenant, name); len(spellings) == 1 {
 			token.Vms[index] = spellings[0].Name
+		} else if len(spellings) > 1 {
+			token.IgnoresVmCase = false
 		}
 	}
 	if token.Role != RoleOperator {
