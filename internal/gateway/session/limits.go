@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"github.com/ovgate/ovgate/internal/gateway/tcp"
 )
@@ -30,7 +31,9 @@ type Limits struct {
 	// reserved is the sum of all accounts, and windowReserved that of their windowReserved.
 	reserved, windowReserved atomic.Int64
 	mutex                    sync.Mutex
-	accounts                 map[string]*Account
+	accounts                 map[string]accountEntry
+	// sweepCount is the length of accounts at which GetAccount removes the unused ones.
+	sweepCount int
 }
 
 // Account holds one tenant's reservations from the growth budget. A tenant may reserve as much as
@@ -44,17 +47,34 @@ type Account struct {
 	overdueCount atomic.Int64
 }
 
-// GetAccount returns the same Account for every call with one tenant.
+// accountEntry keeps an Account until the next sweep, and then only while a session refers to it.
+type accountEntry struct {
+	recent  *Account
+	pointer weak.Pointer[Account]
+}
+
+// minSweepCount is the number of tenant names that are added between two sweeps.
+const minSweepCount = 1024
+
+// GetAccount returns the same Account for every call with one tenant, as long as a session refers to it.
 func (limits *Limits) GetAccount(tenant string) *Account {
 	limits.mutex.Lock()
 	defer limits.mutex.Unlock()
-	if limits.accounts == nil {
-		limits.accounts = map[string]*Account{}
+	if account := limits.accounts[tenant].pointer.Value(); account != nil {
+		return account
 	}
-	if limits.accounts[tenant] == nil {
-		limits.accounts[tenant] = &Account{limits: limits}
+	if len(limits.accounts) >= limits.sweepCount {
+		remaining := map[string]accountEntry{}
+		for name, entry := range limits.accounts {
+			if entry.pointer.Value() != nil {
+				remaining[name] = accountEntry{pointer: entry.pointer}
+			}
+		}
+		limits.accounts, limits.sweepCount = remaining, len(remaining)+minSweepCount
 	}
-	return limits.accounts[tenant]
+	account := &Account{limits: limits}
+	limits.accounts[tenant] = accountEntry{account, weak.Make(account)}
+	return account
 }
 
 // GetGuestWindow returns the size of a new session's window for its guest.
