@@ -137,8 +137,7 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 	case view.window <= smallRepairWindow:
 		// No request gets a segment, and the guest's persist timer, which the small window needs, backs off until the window opens.
 		if hasLostData {
-			r.revertBackoffAfterLostAcks(conn, view)
-			r.revertBackoff(conn, view, r.guestUnacknowledged, now)
+			r.prepareRetransmission(conn, view, now)
 		}
 		return mss, true
 	case r.followsLoss && !hasLostData && !r.hasSentForRequest && r.isPacingDelayTolerable(view, outage):
@@ -150,8 +149,7 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 	case (r.hasSentForRequest || r.hasVoidReports()) && segmentCount > 0 && r.hasShortTimeout(view):
 		return smallRepairWindow, true
 	case hasLostData:
-		r.revertBackoffAfterLostAcks(conn, view)
-		r.revertBackoff(conn, view, r.guestUnacknowledged, now)
+		r.prepareRetransmission(conn, view, now)
 		// After an ACK for a part of a flight, the rate of the retransmissions includes the outage too.
 		isSampled := view.write.isContinuedBy(view.next, view.sendUnacknowledged) || (segmentCount > 0 && view.write.hasSentBulk)
 		if isSampled && isLinux && (r.requestCount == 0 || (r.followsLoss && r.requestCount == 1)) {
@@ -330,6 +328,15 @@ func (r *guestTimerRepair) repeatLostDataRepair(conn repairConn, view *repairVie
 	if view.hasSACK && r.isSenderLinux(view) && r.requestCount < maxRequestCount {
 		r.guestUnacknowledged = view.next
 		r.beginRequest()
+	}
+}
+
+// prepareRetransmission precedes the release for a guest with lost data. An ACK for a whole segment, with a current echo,
+// ends its backoff and makes it retransmit. Only other guests get ICMP errors, which fail a socket with IP_RECVERR.
+func (r *guestTimerRepair) prepareRetransmission(conn repairConn, view *repairView, now time.Duration) {
+	if !view.hasTimestamps || r.guestUnacknowledged.Size(view.next) < view.write.mss {
+		r.revertBackoffAfterLostAcks(conn, view)
+		r.revertBackoff(conn, view, r.guestUnacknowledged, now)
 	}
 }
 
