@@ -6,7 +6,7 @@
 | --- | --- |
 | Cache each device's name and namespace | A rename makes the cache wrong, and two VMs could share a device. |
 | Compare open files with `kcmp` | Chosen. A device with one queue has one open file. Names and devices with several queues keep the ioctls. |
-| Pass the device to `Prepare` | A hypervisor may not have it yet, as the simulator does not. |
+| Pass the device to `Prepare` | A hypervisor may not have it yet. |
 | `PrepareDevice`, at any time before `Resume` | Chosen. A QEMU follower configures its own device when it creates it. |
 
 **Measured** in one process with 10 further VMs on each host, while namespaces with devices were deleted. The two kinds of resume alternated, about 190 of each in a run, on four busy cores.

@@ -40,7 +40,7 @@ type incomingMigration struct {
 	open     bool
 	spec     Spec
 	receiver *linuxvm.DeviceReceiver // for a linux VM, until the migration ends
-	restored instance                // set by Transfer
+	restored instance                // set by Transfer, or by receiveDeviceLocked
 }
 
 // Open reserves the VM's ID. For a linux VM it returns the socket for the TAP device.
@@ -66,9 +66,32 @@ func (in *incomingMigration) Open(spec Spec, deviceSocket *string) error {
 	return err
 }
 
-// Prepare announces the migration to this host's agent.
+// Prepare announces the migration to this host's agent. It also passes a linux VM's device, whose
+// configuration waits for a lock that all VMs of the machine share, and would lengthen the pause.
 func (in *incomingMigration) Prepare(offer []byte, destination *model.Host) (err error) {
-	*destination, err = in.hypervisor.config.Agent.Prepare(in.hypervisor.ctx, offer)
+	h := in.hypervisor
+	if *destination, err = h.config.Agent.Prepare(h.ctx, offer); err != nil {
+		return err
+	}
+	in.mutex.Lock()
+	err = in.receiveDeviceLocked()
+	vm, isLinux := in.restored.(linuxInstance)
+	in.mutex.Unlock()
+	if isLinux {
+		_ = h.config.Agent.PrepareDevice(h.ctx, vm.id, vm.getPort()) // Resume repeats what fails here.
+	}
+	return err
+}
+
+// receiveDeviceLocked sets restored for a linux VM, unless it is set.
+func (in *incomingMigration) receiveDeviceLocked() error {
+	if in.receiver == nil || in.restored != nil {
+		return nil
+	}
+	device, err := in.receiver.Receive()
+	if err == nil {
+		in.restored = linuxInstance{id: in.spec.ID, device: device}
+	}
 	return err
 }
 
@@ -77,14 +100,12 @@ func (in *incomingMigration) Transfer(state []byte, restoredTime *int64) error {
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
 	switch {
-	case !in.open || in.restored != nil:
-		return errNoMigration
 	case in.receiver != nil:
-		device, err := in.receiver.Receive()
-		if err != nil {
+		if err := in.receiveDeviceLocked(); err != nil {
 			return err
 		}
-		in.restored = linuxInstance{id: in.spec.ID, device: device}
+	case !in.open || in.restored != nil:
+		return errNoMigration
 	default:
 		vm, err := guest.Restore(state, in.hypervisor.config.Applications)
 		if err != nil {
@@ -109,7 +130,6 @@ func (in *incomingMigration) Commit(request CommitRequest, response *CommitRespo
 	m := h.addMachine(in.spec, in.endMigration(), true)
 	defer m.operation.Unlock()
 
-	_ = h.config.Agent.PrepareDevice(h.ctx, m.spec.ID, m.instance.getPort()) // Resume repeats what fails here.
 	waitUntil(h.ctx, request.Result.ResumeTime)
 	if err := h.ctx.Err(); err != nil {
 		return err

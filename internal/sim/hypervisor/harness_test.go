@@ -62,8 +62,10 @@ func (agent *recordingAgent) Prepare(ctx context.Context, _ []byte) (model.Host,
 	return model.Host{Name: "destination", Endpoint: netip.MustParseAddrPort("127.0.0.1:6081")}, err
 }
 
-// PrepareDevice records nothing, because the call is optional and changes no VM's state.
-func (*recordingAgent) PrepareDevice(context.Context, model.VMID, host.Port) error { return nil }
+func (agent *recordingAgent) PrepareDevice(ctx context.Context, _ model.VMID, _ host.Port) error {
+	_, err := agent.recordCall(ctx, "prepare device", 0)
+	return err
+}
 
 func (agent *recordingAgent) Pause(ctx context.Context, _ model.VMID, _ model.Host) ([]byte, model.Epoch, error) {
 	epoch, err := agent.recordCall(ctx, "pause", 0)

@@ -22,8 +22,10 @@ type instance interface {
 	// pause stops the guest, and returns the CLOCK_MONOTONIC time at which it stopped.
 	pause() (int64, error)
 	resume(event guest.ResumeEvent) error
-	// export returns the state of a paused guest. A linux guest sends its device to deviceSocket instead.
-	export(deviceSocket string) ([]byte, error)
+	// sendDevice sends a linux guest's TAP descriptor to deviceSocket.
+	sendDevice(deviceSocket string) error
+	// export returns the state of a paused guest. That of a linux guest is empty.
+	export() ([]byte, error)
 	// release discards this copy of a guest that another process owns.
 	release() error
 	// destroy ends the guest.
@@ -61,7 +63,8 @@ func (n netstackInstance) getPort() host.Port              { return n.port }
 func (n netstackInstance) getStatistics() guest.Statistics { return n.vm.Statistics() }
 func (n netstackInstance) start()                          { n.vm.Start(n.port.Send) }
 func (n netstackInstance) pause() (int64, error)           { return n.vm.Pause(), nil }
-func (n netstackInstance) export(string) ([]byte, error)   { return n.vm.Save() }
+func (netstackInstance) sendDevice(string) error           { return nil }
+func (n netstackInstance) export() ([]byte, error)         { return n.vm.Save() }
 func (n netstackInstance) release() error                  { return n.destroy() }
 
 func (n netstackInstance) resume(event guest.ResumeEvent) error {
@@ -91,6 +94,8 @@ func (l linuxInstance) pause() (int64, error) {
 	return monotime.Now(), err
 }
 
-func (l linuxInstance) export(deviceSocket string) ([]byte, error) {
-	return nil, linuxvm.SendDevice(deviceSocket, l.device)
+func (linuxInstance) export() ([]byte, error) { return nil, nil }
+
+func (l linuxInstance) sendDevice(deviceSocket string) error {
+	return linuxvm.SendDevice(deviceSocket, l.device)
 }

@@ -29,11 +29,10 @@ type outgoingMigration struct {
 	request    MigrateRequest
 	result     MigrateResult
 
-	// opened is closed when the three fields below are final.
-	opened       chan struct{}
-	connection   *rpcConnection
-	deviceSocket string
-	openError    error
+	// opened is closed when the two fields below are final.
+	opened     chan struct{}
+	connection *rpcConnection
+	openError  error
 
 	// prepared is closed when the two fields below are final.
 	prepared     chan struct{}
@@ -107,7 +106,10 @@ func (out *outgoingMigration) prepareDestination() {
 	ctx, cancel := context.WithTimeout(h.ctx, operationTimeout)
 	defer cancel()
 	if out.connection, out.openError = dialRPC(ctx, out.request.Destination); out.openError == nil {
-		out.deviceSocket, out.openError = callRPC[string](ctx, out.connection, migrationServiceName+".Open", out.machine.spec)
+		var deviceSocket string
+		if deviceSocket, out.openError = callRPC[string](ctx, out.connection, migrationServiceName+".Open", out.machine.spec); out.openError == nil {
+			out.openError = out.machine.instance.sendDevice(deviceSocket)
+		}
 	}
 	close(out.opened)
 	var offer []byte
@@ -147,7 +149,7 @@ func (out *outgoingMigration) transferState() error {
 		out.result.RestoredTime = monotime.Now() // As for a failed transfer. No agent takes part in either.
 		return out.openError
 	}
-	state, err := out.machine.instance.export(out.deviceSocket)
+	state, err := out.machine.instance.export()
 	if err != nil {
 		return err
 	}
