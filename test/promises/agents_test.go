@@ -8,7 +8,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"path"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -56,6 +58,7 @@ func listMigrationFaults() (list []fault) {
 func addBreakpoint(f fault, method string, phases ...string) fault {
 	var held *breakpoint
 	inject := f.inject
+	f.hasBreakpoint = true
 	f.prepare = func(r *run, random *rand.Rand, record *faultRecord) {
 		held = &breakpoint{method, phases[random.IntN(len(phases))], make(chan string, 1), make(chan struct{})}
 		record.Detail = fmt.Sprintf("at the %s of %s", held.phase, method)
@@ -89,21 +92,30 @@ func (r *run) isAbortAwaited() bool {
 	return armed != nil && (armed.method == "Abort" || armed.method == "Cancel")
 }
 
+// startAgentProxies only links the two sockets if no fault has a breakpoint. A proxy adds the
+// recorder's scheduling delays to each call in a pause, and the VM's late resume counts as a stall.
 func (r *run) startAgentProxies() {
 	r.agentAddresses = map[string]*net.UnixAddr{}
+	hasBreakpoints := slices.ContainsFunc(r.schedules, func(schedule faultSchedule) bool {
+		return slices.ContainsFunc(schedule.faults, func(f fault) bool { return f.hasBreakpoint })
+	})
 	for _, process := range r.listProcesses() {
 		if process.Role != "host" || process.ProcessIndex != 1 {
 			continue
 		}
 		directory := fmt.Sprintf("/proc/%d/cwd", process.PID)
+		agentAddress := &net.UnixAddr{Name: path.Join(directory, agentSocket)}
+		r.agentAddresses[process.Name] = agentAddress
+		if !hasBreakpoints {
+			r.reportError(os.Symlink(agentSocket, path.Join(directory, hypervisorSocket)))
+			continue
+		}
 		listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path.Join(directory, hypervisorSocket)})
 		if err != nil {
 			r.t.Fatal(err)
 		}
 		listener.SetUnlinkOnClose(false)
 		r.t.Cleanup(func() { listener.Close() })
-		agentAddress := &net.UnixAddr{Name: path.Join(directory, agentSocket)}
-		r.agentAddresses[process.Name] = agentAddress
 		go func() {
 			for caller, err := listener.AcceptUnix(); err == nil; caller, err = listener.AcceptUnix() {
 				go r.proxyCall(process.Name, caller, agentAddress)

@@ -28,9 +28,9 @@ type checker struct {
 	violations map[string][]string
 	// movedDeadlines describes the losses whose reset deadlines wait for a quorum.
 	movedDeadlines map[string]bool
-	// longestStall is the longest interval that ruleStall has counted, and longestStallSession its session's ID.
+	// longestStall is the longest interval that ruleStall has counted, and longestStallSession its session.
 	longestStall        span
-	longestStallSession uint64
+	longestStallSession sessionRecord
 }
 
 func checkHistory(h *history) *checker {
@@ -98,7 +98,8 @@ func (c *checker) report(t *testing.T, requiredRules ...string) {
 		c.Run.getDuration().Round(time.Second), len(c.Sessions), len(c.Pauses), len(c.Removals), len(c.transfers), len(c.Faults), len(c.Offers), len(c.Calls))
 	t.Logf("%d sessions began without a broker, and %d of separate users had heartbeat datagrams",
 		c.countSessions(func(s sessionRecord) bool { return s.HasSkippedBroker }), c.countSessions(func(s sessionRecord) bool { return s.HasDatagrams }))
-	t.Logf("the longest stall lasted %s, %s, in session %d", c.longestStall.getDuration().Round(time.Millisecond), c.longestStall, c.longestStallSession)
+	t.Logf("the longest stall lasted %s, %s, in session %d; %s", c.longestStall.getDuration().Round(time.Millisecond), c.longestStall,
+		c.longestStallSession.ID, stallContext{c, c.longestStallSession, c.longestStall})
 	t.Logf("timers were up to %s late; by over %s during %v", c.MaxSchedulingDelay.Round(time.Millisecond), minStall, c.LateTimers)
 	for _, description := range slices.Sorted(maps.Keys(c.movedDeadlines)) {
 		t.Log(description)

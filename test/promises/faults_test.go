@@ -66,6 +66,8 @@ type fault struct {
 	duration time.Duration
 	// endsProcess excludes the nodes that a soak keeps alive.
 	endsProcess bool
+	// hasBreakpoint means that the fault needs the proxies of startAgentProxies.
+	hasBreakpoint bool
 	// disk is the kind of disk with which the node restarts.
 	disk string
 	// prepare and finish run before and after the recorded interval. extend runs after duration, while the fault is in effect.

@@ -46,6 +46,7 @@ func runGuest(name string) error {
 	}
 	g.writeRecord(guestRecord{})
 	go g.inspectPackets(packets)
+	go g.watchExecution()
 	for {
 		connection, err := listener.AcceptTCP()
 		if err != nil {
@@ -99,6 +100,17 @@ func (g *guest) serveConnection(socket *net.TCPConn) {
 	}
 	c.record.Detail = err.Error()
 	g.writeRecord(c.record)
+}
+
+// watchExecution records each interval of over socketPollInterval in which the program was paused or had no CPU.
+func (g *guest) watchExecution() {
+	for {
+		start := time.Now()
+		time.Sleep(minStall)
+		if gap := (span{start.Add(minStall), time.Now()}); gap.getDuration() > socketPollInterval {
+			g.writeRecord(guestRecord{Result: resultStalled, Stalls: []span{gap}})
+		}
+	}
 }
 
 // watchSocket records the TCP state of a stalled connection, for the diagnosis of a violation. It

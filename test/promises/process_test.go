@@ -18,7 +18,7 @@ import (
 const guestProgramVariable = "OVGATE_TEST_GUEST_PROGRAM"
 
 // violationPattern matches each failure of checker.report, up to the start of its first violation.
-var violationPattern = regexp.MustCompile(`\d+ violations of ".*\n.{0,500}|the history has no case of .*`)
+var violationPattern = regexp.MustCompile(`\d+ violations of ".*\n.{0,1000}(\n.*ca_state:.*){0,3}|the history has no case of .*`)
 
 // runInOwnProcess runs the test again in a new process, beside other tests, and returns true in that copy.
 //

@@ -338,10 +338,10 @@ func (c *checker) checkStalls(s sessionRecord, losses []faultRecord) {
 	for _, stall := range stalls {
 		remainder := findLongestRemainder(stall, outages)
 		if remainder.getDuration() > c.longestStall.getDuration() {
-			c.longestStall, c.longestStallSession = remainder, s.ID
+			c.longestStall, c.longestStallSession = remainder, s
 		}
-		c.expect(ruleStall, remainder.getDuration() <= stallLimit, "%s; it stalled for %s, %s%s",
-			s, remainder.getDuration(), remainder, c.guestStalls[s.ID])
+		c.expect(ruleStall, remainder.getDuration() <= stallLimit, "%s; it stalled for %s, %s; %s%s",
+			s, remainder.getDuration(), remainder, stallContext{c, s, remainder}, c.guestStalls[s.ID])
 	}
 }
 
