@@ -60,13 +60,16 @@ func (err heldError) Error() string {
 type recoveries struct {
 	mutex    sync.Mutex
 	sessions map[uint64]bool
+	// tenantCounts divides sessions by tenant. It holds no zero.
+	tenantCounts map[string]int
 	// nextVerdict is nil, or is closed at the next verdict.
 	nextVerdict chan struct{}
 	exchanges   agentExchanges
 }
 
-// addSession fails if limit sessions are being recovered, or the same one.
-func (all *recoveries) addSession(id uint64, limit int) error {
+// addSession fails if limit sessions are being recovered, or the same one. A tenant has the same share of limit as of the
+// capacity, because the ticket of an ended session takes a slot too.
+func (all *recoveries) addSession(id uint64, tenant string, limit int) error {
 	all.mutex.Lock()
 	defer all.mutex.Unlock()
 	switch {
@@ -74,17 +77,21 @@ func (all *recoveries) addSession(id uint64, limit int) error {
 		return errRecoveryPending
 	case len(all.sessions) >= limit:
 		return errFull
+	case all.tenantCounts[tenant] > tenantShareFactor*(limit-len(all.sessions)-1):
+		return errTenantFull
 	case all.sessions == nil:
-		all.sessions = map[uint64]bool{}
+		all.sessions, all.tenantCounts = map[uint64]bool{}, map[string]int{}
 	}
 	all.sessions[id] = true
+	addCount(all.tenantCounts, tenant, 1)
 	return nil
 }
 
-func (all *recoveries) removeSession(id uint64) {
+func (all *recoveries) removeSession(id uint64, tenant string) {
 	all.mutex.Lock()
 	defer all.mutex.Unlock()
 	delete(all.sessions, id)
+	addCount(all.tenantCounts, tenant, -1)
 }
 
 func (all *recoveries) watchVerdicts() <-chan struct{} {
@@ -207,13 +214,13 @@ func (inc *incarnation) recoverSession(conn *clientleg.Conn, client netip.AddrPo
 	case !inc.mesh.DoControlsRetainAddresses():
 		return finalError{errors.New("a control node is too old to keep the session's ingress address leased")}
 	}
-	if err := inc.recoveries.addSession(attach.SessionId, inc.gate.capacity-status.sessionCount); err != nil {
+	if err := inc.recoveries.addSession(attach.SessionId, plan.GetTenant(), inc.gate.capacity-status.sessionCount); err != nil {
 		return err
 	}
 	exchange := inc.openAgentExchange(location)
 	endRecovery := func() {
 		exchange.closeExchange()
-		inc.recoveries.removeSession(attach.SessionId)
+		inc.recoveries.removeSession(attach.SessionId, plan.GetTenant())
 	}
 	isCommitting := false
 	defer func() {

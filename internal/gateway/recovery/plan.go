@@ -227,3 +227,6 @@ func (plan *Plan) completeConnection(guest *ovgatev1.ConnectionSnapshot, window 
 		write.Start, write.HasPartialAck, write.IsLastRunLong, write.HasSentBulk = progress.Received-1, true, true, true
 	}
 }
+
+// GetTenant returns the tenant that the ticket names.
+func (plan *Plan) GetTenant() string { return plan.ticket.Session.Tenant }
