@@ -20,6 +20,8 @@ import (
 const (
 	// maxReplaySize bounds the bytes in the records of one guest.
 	maxReplaySize = 64 << 20
+	// trimSize spreads the cost of sorting the records over many segments.
+	trimSize = maxReplaySize / 16
 	// maxHandoffReplaySize bounds those in a handoff, which prolong the pause.
 	maxHandoffReplaySize = 4 << 20
 )
@@ -75,9 +77,26 @@ func (table *Table) TrackGatewayReplay(key Key, segment *replay.Segment, mark tu
 // TrackGuestReplay takes each segment of a connection with HasReplay. The records grow by at most freeSize.
 func (table *Table) TrackGuestReplay(key Key, segment *replay.Segment, freeSize int) {
 	if record := table.replays[key]; record != nil && isFromSocket(segment.Flags) {
+		if table.replaySize+len(segment.Payload) > maxReplaySize {
+			table.trimLargestReplays()
+		}
 		freeSize = max(0, min(freeSize, maxReplaySize-table.replaySize))
 		table.replaySize -= record.Size()
 		record.TrackGuestSegment(segment, freeSize)
+		table.replaySize += record.Size()
+	}
+}
+
+// trimLargestReplays frees trimSize of the oldest bytes. A session may be unable to fail over
+// after the loss of any byte, so those come from as few records as possible.
+func (table *Table) trimLargestReplays() {
+	for _, key := range slices.Backward(table.sortReplaysBySize()) {
+		excess, record := table.replaySize-(maxReplaySize-trimSize), table.replays[key]
+		if excess <= 0 {
+			return
+		}
+		table.replaySize -= record.Size()
+		record.DiscardOldest(excess)
 		table.replaySize += record.Size()
 	}
 }

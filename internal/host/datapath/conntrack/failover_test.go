@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
 	"github.com/ovgate/ovgate/internal/host/datapath/replay"
 	"github.com/ovgate/ovgate/internal/model"
@@ -159,5 +160,33 @@ func TestClaimAfterAFailoverNeedsAVerifiedFence(t *testing.T) {
 	table.claim.Term, table.claim.NeedsFence = model.FirstTerm+1, true
 	if result, _ := table.ApplyClaim(secondSuccessor, table.claim, failoverEpoch, failoverEpoch); result.Outcome != model.ClaimFenceLost {
 		t.Errorf("the outcome is %d, expected %d", result.Outcome, model.ClaimFenceLost)
+	}
+}
+
+func TestFullReplayBudgetTrimsTheLargestRecord(t *testing.T) {
+	table, payload := newFailoverTable(), make([]byte, 32<<10)
+	appendBytes := func(key Key, size int) {
+		for ; size > 0; size -= len(payload) {
+			start, data := seqnum.Value(table.replays[key].GetProgress().Received), payload[:min(size, len(payload))]
+			table.TrackGuestReplay(key, &replay.Segment{Sequence: start, Flags: header.TCPFlagAck, Payload: data}, 1<<30)
+			table.TrackGatewayReplay(key, &replay.Segment{Acknowledgment: start.Add(seqnum.Size(len(data))), Flags: header.TCPFlagAck}, 0)
+		}
+	}
+	var unread []Key
+	for index, size := range []int{15 << 20, 19 << 20, 15 << 20, 15<<20 - 100} {
+		claim := table.claim
+		claim.Connection.GatewayPort, claim.Session = uint16(index), model.SessionID(100+index)
+		table.ApplyClaim(lostHolder, claim, failoverEpoch, failoverEpoch)
+		appendBytes(claim.Connection, size)
+		unread = append(unread, claim.Connection)
+	}
+	appendBytes(table.query.Connection, 1<<20)
+	if result := table.queryRecord(); result.Outcome != model.FailoverAvailable || result.Size != 1<<20+100 || table.GetReplaySize() > maxReplaySize {
+		t.Errorf("the result is %+v with %d bytes in all records, expected the small record's bytes within the budget", result, table.GetReplaySize())
+	}
+	for index, key := range unread {
+		if _, _, isCovered := table.replays[key].FindBytes(1000); isCovered != (index != 1) {
+			t.Errorf("isCovered is %t for record %d, expected only record 1 to lose bytes", isCovered, index)
+		}
 	}
 }

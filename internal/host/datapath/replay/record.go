@@ -227,6 +227,11 @@ func (r *Record) DiscardBefore(sequence seqnum.Value) {
 	}
 }
 
+// DiscardOldest reduces Size by up to size.
+func (r *Record) DiscardOldest(size int) {
+	r.DiscardBefore(r.start.Add(seqnum.Size(min(size, r.Size()))))
+}
+
 // Compact returns the memory that an earlier burst has left.
 func (r *Record) Compact() { r.queue.Compact() }
 
