@@ -556,7 +556,11 @@ type TransferClientLoss struct {
 	// That of the connection. The report has no effect after a later Attach frame.
 	AttachCounter uint64 `protobuf:"varint,1,opt,name=attach_counter,json=attachCounter,proto3" json:"attach_counter,omitempty"`
 	// A session.Loss.
-	Loss          uint32 `protobuf:"varint,2,opt,name=loss,proto3" json:"loss,omitempty"`
+	Loss uint32 `protobuf:"varint,2,opt,name=loss,proto3" json:"loss,omitempty"`
+	// The client's bytes from offset on, which arrived after the freeze, and the payload of a Fin frame after them.
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Fin           []byte `protobuf:"bytes,5,opt,name=fin,proto3,oneof" json:"fin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +607,27 @@ func (x *TransferClientLoss) GetLoss() uint32 {
 		return x.Loss
 	}
 	return 0
+}
+
+func (x *TransferClientLoss) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *TransferClientLoss) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *TransferClientLoss) GetFin() []byte {
+	if x != nil {
+		return x.Fin
+	}
+	return nil
 }
 
 // TransferCapacityQuery asks for a TransferCapacity.
@@ -725,6 +750,8 @@ type SessionSnapshot struct {
 	// Absent once the guest's connection has closed.
 	Guest          *ConnectionSnapshot `protobuf:"bytes,12,opt,name=guest,proto3" json:"guest,omitempty"`
 	AllowsFailover bool                `protobuf:"varint,245,opt,name=allows_failover,json=allowsFailover,proto3" json:"allows_failover,omitempty"`
+	// The part of the host timeout that has passed at the freeze.
+	HostWaitNs int64 `protobuf:"varint,13,opt,name=host_wait_ns,json=hostWaitNs,proto3" json:"host_wait_ns,omitempty"`
 	// Set in place of attach_key for a published session, which moves only within a machine.
 	PlainClient   *PlainClientSnapshot `protobuf:"bytes,265,opt,name=plain_client,json=plainClient,proto3" json:"plain_client,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -857,6 +884,13 @@ func (x *SessionSnapshot) GetAllowsFailover() bool {
 		return x.AllowsFailover
 	}
 	return false
+}
+
+func (x *SessionSnapshot) GetHostWaitNs() int64 {
+	if x != nil {
+		return x.HostWaitNs
+	}
+	return 0
 }
 
 func (x *SessionSnapshot) GetPlainClient() *PlainClientSnapshot {
@@ -2534,15 +2568,19 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.ovgate.v1.TransferStepKindR\x04kind\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\x06R\x06holder\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\rR\x04term\"O\n" +
+	"\x04term\x18\x04 \x01(\rR\x04term\"\x9a\x01\n" +
 	"\x12TransferClientLoss\x12%\n" +
 	"\x0eattach_counter\x18\x01 \x01(\x04R\rattachCounter\x12\x12\n" +
-	"\x04loss\x18\x02 \x01(\rR\x04loss\"\x17\n" +
+	"\x04loss\x18\x02 \x01(\rR\x04loss\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x15\n" +
+	"\x03fin\x18\x05 \x01(\fH\x00R\x03fin\x88\x01\x01B\x06\n" +
+	"\x04_fin\"\x17\n" +
 	"\x15TransferCapacityQuery\"\x8e\x01\n" +
 	"\x10TransferCapacity\x12,\n" +
 	"\x12free_session_count\x18\x01 \x01(\rR\x10freeSessionCount\x12!\n" +
 	"\fsilent_hosts\x18\x02 \x03(\tR\vsilentHosts\x12)\n" +
-	"\x10session_capacity\x18\x03 \x01(\rR\x0fsessionCapacity\"\xdd\x04\n" +
+	"\x10session_capacity\x18\x03 \x01(\rR\x0fsessionCapacity\"\xff\x04\n" +
 	"\x0fSessionSnapshot\x12 \n" +
 	"\ffrozen_at_ns\x18\x01 \x01(\x03R\n" +
 	"frozenAtNs\x12\x16\n" +
@@ -2560,7 +2598,9 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	" \x01(\rR\x0emigrationCount\x124\n" +
 	"\astreams\x18\v \x01(\v2\x1a.ovgate.v1.StreamsSnapshotR\astreams\x123\n" +
 	"\x05guest\x18\f \x01(\v2\x1d.ovgate.v1.ConnectionSnapshotR\x05guest\x12(\n" +
-	"\x0fallows_failover\x18\xf5\x01 \x01(\bR\x0eallowsFailover\x12B\n" +
+	"\x0fallows_failover\x18\xf5\x01 \x01(\bR\x0eallowsFailover\x12 \n" +
+	"\fhost_wait_ns\x18\r \x01(\x03R\n" +
+	"hostWaitNs\x12B\n" +
 	"\fplain_client\x18\x89\x02 \x01(\v2\x1e.ovgate.v1.PlainClientSnapshotR\vplainClient\"\xf9\x05\n" +
 	"\x13PlainClientSnapshot\x12\x16\n" +
 	"\x06unsent\x18\x01 \x01(\fR\x06unsent\x12\x1f\n" +
@@ -2855,6 +2895,7 @@ func file_ovgate_v1_transfer_proto_init() {
 		(*TransferMessage_CapacityQuery)(nil),
 		(*TransferMessage_Capacity)(nil),
 	}
+	file_ovgate_v1_transfer_proto_msgTypes[5].OneofWrappers = []any{}
 	file_ovgate_v1_transfer_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
