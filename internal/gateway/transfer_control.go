@@ -75,9 +75,18 @@ func (inc *incarnation) getTransferStatus() transferStatus {
 		status.blocker = inc.findOldNodes()
 	}
 	if status.blocker == "" && lacksSuccessor {
-		status.blocker = blockerNoSuccessor
+		if status.blocker = blockerNoSuccessor; inc.planner.wasClientUnready.Load() {
+			status.blocker = wire.BlockerUnreadyClient
+		}
 	}
 	return status
+}
+
+// GetUnavailableTime implements loop.Fleet.
+func (inc *incarnation) GetUnavailableTime(vm model.VMID) time.Duration {
+	inc.locations.mutex.Lock()
+	defer inc.locations.mutex.Unlock()
+	return inc.locations.table.GetUnavailableTime(vm, inc.getTime())
 }
 
 // findOldNodes returns the blocker if a node would lose a transferred session. Its VM may migrate to any host.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"log/slog"
 	"maps"
 	"net/netip"
@@ -94,6 +95,7 @@ func (inc *incarnation) ReportTransfer(result loop.TransferResult, peer model.In
 		inc.planner.finishTransfer(peer, true, inc.getTime())
 	case loop.TransferCanceled:
 		inc.planner.finishTransfer(peer, false, inc.getTime())
+		inc.planner.wasClientUnready.Store(errors.Is(cause, loop.ErrClientUnready))
 	case loop.TransferAdopted:
 		auditTransfer("session_adopt", summary, summary.TransferCount, "predecessor", inc.DescribeGateway(peer).Gateway)
 	case loop.TransferRecovered:

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -59,6 +60,8 @@ type successorChoice struct {
 type transferPlanner struct {
 	// changed tells runTransfers of a new plan or a new candidate.
 	changed wait.Signal
+	// wasClientUnready is set from a transfer that its client has declined until another result, or a session without a successor.
+	wasClientUnready atomic.Bool
 
 	mutex sync.Mutex
 	// plans holds one for each reason. A session moves if any of them selects it.
@@ -173,6 +176,7 @@ func (planner *transferPlanner) selectSuccessor(host sessionHost, sessionCount i
 			planner.pendingCount++
 			return successor, false
 		}
+		planner.wasClientUnready.Store(false)
 		isLast = isLast && !hasAny
 	}
 	return 0, isLast
@@ -277,6 +281,7 @@ func (planner *transferPlanner) finishTransfer(successor model.IncarnationID, is
 	if planner.pendingCounts[successor]--; planner.pendingCounts[successor] == 0 {
 		delete(planner.pendingCounts, successor)
 	}
+	planner.wasClientUnready.Store(false)
 	if planner.wasCanceled = !isCommitted; !isCommitted {
 		return
 	}

@@ -8,7 +8,7 @@
 
 **Fix.** That wait includes the pause in the snapshot, and keeps at least 2 s for a VM that has just resumed.
 
-**What remains.** A snapshot does not say for how long a host has been silent, so a transfer still restarts that wait.
+**Second fix.** A silent host's wait still restarted. The snapshot now has the time that has passed, by the heartbeats, the path or an earlier holder. It is a field of its own, because the time of the pause also steers the repair of the guest's timers. `TestHostTimeoutIncludesTheSilenceAtEachPreviousHolder` shows it.
 
 **Cost.** None.
 

@@ -308,3 +308,11 @@ func (table *Table) Tick(now time.Duration) {
 		table.tombstones = table.tombstones[1:]
 	}
 }
+
+// GetUnavailableTime returns the part of the host timeout that has passed for the sessions of vm.
+func (table *Table) GetUnavailableTime(vm model.VMID, now time.Duration) time.Duration {
+	if e := table.watched[vm]; e != nil && e.isUnavailable() {
+		return now - e.unavailableSince
+	}
+	return 0
+}

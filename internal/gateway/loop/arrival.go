@@ -44,6 +44,7 @@ func (all *transfers) storeWithClient(holder model.IncarnationID, key transfer.K
 		}
 		if isStored = err == nil; isStored {
 			all.addStoredSession(s, holder, record)
+			s.holding.hostWaitStart -= min(max(0, time.Duration(store.Session.HostWaitNs)), all.loop.config.HostTimeout)
 		}
 		return isStored
 	})
@@ -138,7 +139,8 @@ func (s *relay) releaseImport() {
 func (all *transfers) addStoredSession(s *relay, holder model.IncarnationID, record transfer.Session) {
 	loop := all.loop
 	s.transit = &transit{phase: phaseStored, peer: holder}
-	all.attachHolding(record.Key, s).transferCount = uint32(record.Term - model.FirstTerm)
+	h := all.attachHolding(record.Key, s)
+	h.transferCount, h.hostWaitStart = uint32(record.Term-model.FirstTerm), loop.now
 	loop.sessions[s] = -1
 	loop.sessionCount.Add(1)
 	s.countImmovable(1)
@@ -205,6 +207,7 @@ func (all *transfers) acceptClientLoss(key transfer.Key, message *ovgatev1.Trans
 	if h := all.holdings[key]; h != nil && h.session != nil && h.session.isOwned() && message.GetLoss() <= uint32(session.LossEnd) {
 		if s := h.session; s.machine.GetAttachCounter() == message.AttachCounter {
 			s.cancelTransfer()
+			s.acceptLateInput(message)
 			s.machine.OnEarlierClientLoss(session.Loss(message.Loss), all.loop.now)
 		}
 	}

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -38,6 +39,9 @@ const (
 	maxForwardedSize = 2 * tcp.MaxWindow
 )
 
+// ErrClientUnready is the cause of a TransferCanceled.
+var ErrClientUnready = errors.New("the client cannot connect to the successor")
+
 type transitPhase uint8
 
 const (
@@ -72,6 +76,7 @@ type transit struct {
 	packets       [][]byte
 	forwardedSize int
 	attachCounter uint64
+	lateInput     lateInput
 	// key and isAcknowledged are for phaseLeaving.
 	key            transfer.Key
 	isAcknowledged bool
@@ -285,9 +290,22 @@ func (s *relay) exportSession() *ovgatev1.SessionSnapshot {
 		snapshot.PlainClient = clientleg.ExportPlain(s.client)
 	}
 	if leg := s.guest; leg != nil {
-		snapshot.Guest = leg.conn.Export(now)
+		snapshot.Guest, snapshot.HostWaitNs = leg.conn.Export(now), int64(leg.getHostWait())
 	}
 	return snapshot
+}
+
+// getHostWait returns the time for which the leg has waited for its VM's host, on this gateway and on earlier ones.
+func (leg *guestLeg) getHostWait() time.Duration {
+	loop, r := leg.loop, leg.route
+	wait := loop.transfers.GetUnavailableTime(r.location.VM)
+	if r.path.IsSilent() {
+		wait = max(wait, loop.now-max(r.path.silentSince, r.joinedPathAt))
+	}
+	if leg.isSuspended {
+		wait = max(wait, loop.now-leg.holding.hostWaitStart)
+	}
+	return wait
 }
 
 // cancelTransfer keeps a session here, unless it is committed. It precedes each event that a frozen session cannot postpone.
@@ -298,7 +316,11 @@ func (s *relay) cancelTransfer() {
 		s.loop.transfers.table.Cancel(s.holding.key)
 	default:
 		s.transit = nil
-		s.loop.transfers.ReportTransfer(TransferCanceled, t.peer, nil, nil)
+		var cause error
+		if t.isUnready {
+			cause = ErrClientUnready
+		}
+		s.loop.transfers.ReportTransfer(TransferCanceled, t.peer, nil, cause)
 	}
 }
 
@@ -346,7 +368,7 @@ func (s *relay) thawLegs() {
 func (s *relay) leaveGateway() {
 	loop, t, h := s.loop, s.transit, s.holding
 	s.RecordSummary()
-	t.attachCounter = s.machine.GetAttachCounter()
+	t.attachCounter, t.lateInput.offset = s.machine.GetAttachCounter(), s.machine.ToGuest.Offset()
 	if t.local != nil {
 		t.client.Close() // The socket is the successor's.
 	}
@@ -385,7 +407,7 @@ func (s *relay) forwardPacket(data []byte) {
 // forwardClientLoss tells the successor of a client that may have ended instead of following the Redirect frame.
 func (s *relay) forwardClientLoss(loss session.Loss) {
 	t := s.transit
-	message := &ovgatev1.TransferClientLoss{AttachCounter: t.attachCounter, Loss: uint32(loss)}
+	message := &ovgatev1.TransferClientLoss{AttachCounter: t.attachCounter, Loss: uint32(loss), Offset: uint64(t.lateInput.offset), Data: t.lateInput.data, Fin: t.lateInput.fin}
 	s.loop.transfers.SendToGateway(t.peer, &ovgatev1.TransferMessage{Key: t.key.Encode(), Body: &ovgatev1.TransferMessage_ClientLoss{ClientLoss: message}})
 	s.client.Close()
 	s.finishLeaving()

@@ -24,6 +24,8 @@ type Fleet interface {
 	// LacksFencing reports whether the named host is known to drop claims.
 	LacksFencing(name string) bool
 	HasVerdict(gateway model.IncarnationID) bool
+	// GetUnavailableTime is locator.Table.GetUnavailableTime.
+	GetUnavailableTime(vm model.VMID) time.Duration
 	// ListAdopters is transfer.Effects.ListAdopters.
 	ListAdopters() []model.IncarnationID
 	// DescribeGateway returns a Redirect without a term. It has only the incarnation if that is no peer.
@@ -76,7 +78,9 @@ type holding struct {
 	transferCount uint32
 	// adoptedAt is the time of the last adoption. retryAt is the earliest time of the next attempt to transfer.
 	adoptedAt, retryAt, retryDelay time.Duration
-	protection                     protection
+	// hostWaitStart is the start of the host timeout while the last adoption awaits its grant.
+	hostWaitStart time.Duration
+	protection    protection
 }
 
 // transfers is the part of a Loop that moves sessions. It implements transfer.Effects.
@@ -177,7 +181,8 @@ func (all *transfers) HandleEvent(key transfer.Key, event transfer.Event) {
 		s.acknowledgeCommit()
 	case transfer.EventAdopted:
 		if leg := h.session.guest; leg != nil {
-			all.table.ContinueWait(key, all.loop.now-leg.conn.GetPauseTime())
+			h.hostWaitStart = min(h.hostWaitStart, leg.conn.GetPauseTime())
+			all.table.ContinueWait(key, all.loop.now-h.hostWaitStart)
 		}
 		h.session.continueStoredSession()
 	case transfer.EventDiscarded:

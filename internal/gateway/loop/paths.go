@@ -18,8 +18,8 @@ type hostPath struct {
 	loop     *Loop
 	endpoint netip.AddrPort
 	routes   map[*route]struct{}
-	// silentAt is the time of the latest OnSilence, or zero.
-	silentAt time.Duration
+	// silentAt is the time of the latest OnSilence, or zero. silentSince is the start of that silence.
+	silentAt, silentSince time.Duration
 	// measurements wait for a receipt.
 	measurements []*measurement
 }
@@ -68,7 +68,7 @@ func (p *hostPath) sendProbe(probe tunnel.Probe) {
 }
 
 func (p *hostPath) OnSilence(duration time.Duration) {
-	p.silentAt = p.loop.now
+	p.silentAt, p.silentSince = p.loop.now, p.loop.now-duration
 	for _, r := range slices.Collect(maps.Keys(p.routes)) {
 		switch {
 		case !r.isRunning() || r.vm.IsIdle():

@@ -29,14 +29,16 @@ const otherGateway model.IncarnationID = 77
 type testFleet struct {
 	// FailoverFleet is nil, since no session here allows failover.
 	FailoverFleet
-	messages     []*ovgatev1.TransferMessage
-	claims       []*ovgatev1.SessionClaims
-	notices      []*ovgatev1.TransferNotice
-	results      []TransferResult
-	addressCount int
-	lacksFencing bool
-	hasVerdict   bool
-	lacksPeers   bool
+	messages        []*ovgatev1.TransferMessage
+	claims          []*ovgatev1.SessionClaims
+	notices         []*ovgatev1.TransferNotice
+	results         []TransferResult
+	addressCount    int
+	lacksFencing    bool
+	hasVerdict      bool
+	lacksPeers      bool
+	unavailableTime time.Duration
+	lastCause       error
 }
 
 func (fleet *testFleet) SendToGateway(_ model.IncarnationID, message *ovgatev1.TransferMessage) {
@@ -51,13 +53,14 @@ func (fleet *testFleet) SendToHost(_ string, message *ovgatev1.MeshMessage) {
 	}
 }
 
-func (fleet *testFleet) ReportTransfer(result TransferResult, _ model.IncarnationID, _ *ovgatev1.Session, _ error) {
-	fleet.results = append(fleet.results, result)
+func (fleet *testFleet) ReportTransfer(result TransferResult, _ model.IncarnationID, _ *ovgatev1.Session, cause error) {
+	fleet.results, fleet.lastCause = append(fleet.results, result), cause
 }
-func (fleet *testFleet) LacksFencing(string) bool             { return fleet.lacksFencing }
-func (fleet *testFleet) HasVerdict(model.IncarnationID) bool  { return fleet.hasVerdict }
-func (fleet *testFleet) CountAddress(_ netip.Addr, delta int) { fleet.addressCount += delta }
-func (*testFleet) ListAdopters() []model.IncarnationID        { return nil }
+func (fleet *testFleet) GetUnavailableTime(model.VMID) time.Duration { return fleet.unavailableTime }
+func (fleet *testFleet) LacksFencing(string) bool                    { return fleet.lacksFencing }
+func (fleet *testFleet) HasVerdict(model.IncarnationID) bool         { return fleet.hasVerdict }
+func (fleet *testFleet) CountAddress(_ netip.Addr, delta int)        { fleet.addressCount += delta }
+func (*testFleet) ListAdopters() []model.IncarnationID               { return nil }
 func (fleet *testFleet) DescribeGateway(gateway model.IncarnationID) *ovgatev1.Redirect {
 	if fleet.lacksPeers {
 		return &ovgatev1.Redirect{Incarnation: uint64(gateway)}
@@ -400,6 +403,28 @@ func TestHostTimeoutIncludesThePauseAtThePreviousHolder(t *testing.T) {
 	}
 }
 
+func TestHostTimeoutIncludesTheSilenceAtEachPreviousHolder(t *testing.T) {
+	holder, s, _ := freezeSession(t)
+	holder.fleet.unavailableTime = 30 * time.Second
+	holder.receiveStep(transfer.KindRefused)
+	snapshot := s.exportSession()
+	for range 2 {
+		loop := storeSession(t)
+		loop.receiveStep(transfer.KindCancel)
+		loop.store.Session.HostWaitNs = snapshot.HostWaitNs
+		loop.transfers.storeSession(otherGateway, loop.key, loop.store)
+		loop.receiveStep(transfer.KindCommit)
+		s = loop.transfers.holdings[loop.key].session
+		loop.advanceTime(14 * time.Second)
+		snapshot = s.exportSession()
+		holder = loop
+	}
+	earlyState := s.machine.State()
+	if holder.advanceTime(3 * time.Second); earlyState >= session.Failed || s.machine.State() < session.Failed {
+		t.Errorf("the state is %d after 58 s and %d after 61 s, expected a failure between them", earlyState, s.machine.State())
+	}
+}
+
 // FuzzStoreSession runs whatever a successor accepts. Its end must leave nothing behind.
 func FuzzStoreSession(f *testing.F) {
 	loop := storeSession(f)
@@ -448,4 +473,23 @@ func FuzzStoreSession(f *testing.F) {
 			t.Errorf("%d sessions, routes and records remain, expected none", count)
 		}
 	})
+}
+
+func TestClientWithoutASuccessorStaysAndIsReported(t *testing.T) {
+	loop, s, _ := freezeSession(t)
+	loop.receiveStep(transfer.KindRefused)
+	for range 3 {
+		loop.advanceTime(time.Second)
+		loop.answerPackets()
+		loop.advanceTime(maxRetryDelay)
+		if loop.fleet.messages = nil; !s.canTransfer() {
+			t.Fatal("canTransfer is false after maxRetryDelay")
+		}
+		s.prepareTransfer(otherGateway)
+		s.OnClientUnready()
+		loop.advanceTime(prepareTimeout + unreadyExtension + time.Second)
+		if len(loop.fleet.messages) > 0 || s.transit != nil || !errors.Is(loop.fleet.lastCause, ErrClientUnready) {
+			t.Fatalf("the holder has sent %v and reported %v, expected a cancellation without a freeze, for the client", loop.fleet.messages, loop.fleet.lastCause)
+		}
+	}
 }

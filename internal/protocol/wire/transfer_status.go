@@ -10,15 +10,17 @@ import (
 
 // The values of TransferStatus.blocker.
 const (
-	BlockerNoSuccessor = "no_successor"
-	BlockerOldHost     = "old_host"
-	BlockerOldControl  = "old_control_node"
+	BlockerNoSuccessor   = "no_successor"
+	BlockerUnreadyClient = "unready_client"
+	BlockerOldHost       = "old_host"
+	BlockerOldControl    = "old_control_node"
 )
 
 var blockerDescriptions = map[string]string{
-	BlockerNoSuccessor: "no other gateway can adopt them",
-	BlockerOldHost:     "no session moves until every host is upgraded",
-	BlockerOldControl:  "no session moves until every control node is upgraded",
+	BlockerNoSuccessor:   "no other gateway can adopt them",
+	BlockerUnreadyClient: "their clients cannot connect to the other gateways",
+	BlockerOldHost:       "no session moves until every host is upgraded",
+	BlockerOldControl:    "no session moves until every control node is upgraded",
 }
 
 // DescribeTransferObstacles tells an operator why sessions stay on a gateway. It returns "" if all can move.
