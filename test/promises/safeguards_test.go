@@ -42,7 +42,7 @@ var testNames = map[string]string{
 	"degraded":   "TestDegradedGatewaysKeepPromises",
 }
 
-var drainCheckEdit = edit{"gateway/gate.go", "case g.status.drain.GetDraining(), g.status.isTerminating", "case g.status.isTerminating"}
+var drainCheckEdit = edit{"gateway/drain_accepted.go", "return status.drain.GetDraining() || status.isTerminating", "return status.isTerminating"}
 
 var safeguards = map[string]safeguard{
 	"transfers_retention": {ruleAddress, []edit{
