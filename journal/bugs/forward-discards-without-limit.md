@@ -10,4 +10,8 @@
 
 It had also missed an upload whose rest fits the gateway: the command then calls `Close` and sees no more writes.
 
-**Tests.** `closed_upload_has_no_timeout.py` in `test/knownbugs` shows the open bug. `scenarios.TestForwardDeliversAClosedUploadToASlowGuest` fails with the attempt.
+**Second failed attempt.** The gateway applied an orphan's rule after that Close: a guest that writes must acknowledge a byte within the client timeout. That reset the guest that only writes, and also one that echoed a byte every 200 ms from an upload of 50,000. It was undone.
+
+**Why no fix exists.** A guest that reads slowly reopens its window only after it has read a large part of its buffer, which can take any time. Until then it sends the same segments as one that never reads. So any timeout loses some slow guest's upload, and confirmed bytes come before timely resets. It is listed as a limit.
+
+**Tests.** `closed_upload_has_no_timeout.py` in `test/knownbugs` shows the limit. `scenarios.TestForwardDeliversAClosedUploadToASlowGuest` fails with either attempt.

@@ -300,7 +300,15 @@ func TestCompleteDownloadOutlastsItsSession(t *testing.T) {
 func TestForwardDeliversAClosedUploadToASlowGuest(t *testing.T) {
 	testenv.RequireRoot(t)
 	t.Parallel()
-	const uploadSize, slowByteCount = 150_000, 65
+	// The gateway holds the whole rest of the smaller upload.
+	for _, uploadSize := range []int64{50_000, 150_000} {
+		t.Run(fmt.Sprint(uploadSize), func(t *testing.T) { requireClosedUploadAtSlowGuest(t, uploadSize) })
+	}
+}
+
+func requireClosedUploadAtSlowGuest(t *testing.T, uploadSize int64) {
+	t.Parallel()
+	const slowByteCount = 65
 	c := startCluster(t, "--client-timeout", "10s")
 	g := createGuest(t, c, "box")
 	controlSocket(t, g.listener, limitReceiveBuffer)
