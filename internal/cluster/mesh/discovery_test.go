@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -38,5 +39,16 @@ func TestVerdictAgeUsesTheIssuersClockOnlyBeforeTheStart(t *testing.T) {
 		if age := mesh.GetVerdictAge(1); age.Truncate(time.Minute) != test.expected {
 			t.Errorf("%+v: the age is %s", test, age)
 		}
+	}
+}
+
+func TestVerdictAgeIgnoresTheIssuersClockForAGatewayThatWasHeard(t *testing.T) {
+	network, gateway, host := startPair(t)
+	gateway.sendProbe(host)
+	network.deliverAll()
+	verdict := &ovgatev1.Verdict{Incarnation: gateway.registration.Incarnation, Gateway: gateway.registration.Name, IssuedUnix: time.Now().Add(-time.Hour).Unix()}
+	host.applyVerdict(verdict, &ovgatev1.Signed{}, 0)
+	if age := host.GetVerdictAge(gateway.identity.Incarnation); age >= time.Hour {
+		t.Errorf("the age is %s, expected the time since the verdict's arrival", age)
 	}
 }

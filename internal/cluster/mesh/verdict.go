@@ -21,9 +21,11 @@ const (
 type storedVerdict struct {
 	signed *ovgatev1.Signed
 	// subject is the dead peer, if it was known, so that it can be told when it wakes up.
-	subject       *Peer
-	issuedUnix    int64
-	isRetirement  bool
+	subject      *Peer
+	issuedUnix   int64
+	isRetirement bool
+	// wasHeard is set if this node has had a message from the subject, which so has outlived its start.
+	wasHeard      bool
 	learnedAt     time.Duration
 	repeatCount   int
 	nextBroadcast time.Duration
@@ -50,7 +52,7 @@ func (mesh *Mesh) GetVerdictAge(incarnation model.IncarnationID) time.Duration {
 	if stored == nil {
 		return 0
 	}
-	if age := time.Since(time.Unix(stored.issuedUnix, 0)); stored.issuedUnix != 0 && age > mesh.getTime() {
+	if age := time.Since(time.Unix(stored.issuedUnix, 0)); stored.issuedUnix != 0 && !stored.wasHeard && age > mesh.getTime() {
 		return age
 	}
 	return mesh.getTime() - stored.learnedAt
@@ -102,7 +104,7 @@ func (mesh *Mesh) applyVerdict(verdict *ovgatev1.Verdict, signed *ovgatev1.Signe
 	subject := mesh.peers.byIncarnation[incarnation]
 	isNew := mesh.verdicts[incarnation] == nil && (subject == nil || subject.Role == ovgatev1.Role_ROLE_GATEWAY)
 	if isNew {
-		mesh.verdicts[incarnation] = &storedVerdict{signed: signed, subject: subject, issuedUnix: verdict.IssuedUnix, isRetirement: verdict.Retired, learnedAt: now, repeatCount: repeatCount, nextBroadcast: now + liveness.PeerInterval}
+		mesh.verdicts[incarnation] = &storedVerdict{signed: signed, subject: subject, issuedUnix: verdict.IssuedUnix, isRetirement: verdict.Retired, wasHeard: mesh.monitor.HasSpoken(incarnation), learnedAt: now, repeatCount: repeatCount, nextBroadcast: now + liveness.PeerInterval}
 		if subject != nil {
 			mesh.removeLocked(subject)
 		}
