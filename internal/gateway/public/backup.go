@@ -124,6 +124,10 @@ func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (ad
 	for id, protected := range server.protected {
 		if !protected.hasVerdict && nodes.GetVerdict(id) != nil {
 			protected.hasVerdict, protected.updatedAt = true, now
+			if nodes.HasRetired(id) && server.hasSuccessor(protected.peer, peers) {
+				// A replaced process retires without a connection. A former backup's list has those that have moved since.
+				protected.takeConnections()
+			}
 		}
 		if !protected.isDead && protected.hasVerdict {
 			protected.resetter = &resetter{address: protected.address, connections: protected.takeConnections(), verdictTime: time.Now().Add(protected.updatedAt - now)}
