@@ -49,12 +49,14 @@ type service struct {
 	replacementListener *net.UnixListener
 	metricsListener     *net.TCPListener
 	monitoring          *http.Server
-	// Every process holds lifetimeWriter until it exits, and writes nothing.
+	// Every process holds lifetimeWriter until it exits. A byte in the pipe tells the replaced ones to end (replacement_exit.go).
 	lifetimeReader, lifetimeWriter *os.File
 	// drain has the effect of the first SIGTERM.
 	drain context.CancelFunc
 	// hasSuccessor is set once another process has taken over.
 	hasSuccessor atomic.Bool
+	// isMainProcess is set once this process has replaced the main process of a systemd unit.
+	isMainProcess atomic.Bool
 }
 
 // replacementState is an incarnation's part in replacements.
@@ -113,32 +115,11 @@ func (s *service) closeListeners() {
 func (p *process) closeService() {
 	p.service.closeListeners()
 	p.service.lifetimeReader.Close()
-	p.service.lifetimeWriter.Close()
+	if !p.service.hasSuccessor.Load() {
+		// A replaced process leaves it to its exit, which follows the last write of its log.
+		p.service.lifetimeWriter.Close()
+	}
 	p.pendingPredecessor.close()
-}
-
-// waitForPredecessors keeps the main process until the earlier ones have exited, since systemd then kills what is left of the unit.
-func (p *process) waitForPredecessors() {
-	if !p.options.Replace || p.service.hasSuccessor.Load() {
-		return
-	}
-	p.service.closeListeners()
-	p.service.lifetimeWriter.Close()
-	exited := make(chan struct{})
-	go func() {
-		defer close(exited)
-		_, _ = p.service.lifetimeReader.Read(make([]byte, 1))
-	}()
-	for notice := time.After(time.Second); ; {
-		select {
-		case <-notice:
-			slog.Info("waiting for the exit of earlier processes; a second signal ends the wait")
-		case <-exited:
-			return
-		case <-p.secondSignal:
-			return
-		}
-	}
 }
 
 // runReplacements replaces the predecessor, if there is one, and then waits for a successor until ctx ends.

@@ -100,7 +100,7 @@ func (inc *incarnation) acceptSuccessors(ctx context.Context, listeners *sockets
 		workers.Go(func() {
 			next := &successor{inc: inc, channel: channel, steps: make(chan ovgatev1.ReplacementStep, 2), outgoing: make(chan outgoingMessage, 2*maxTransferWindow)}
 			next.queries.Interval, next.awaitedIDs = capacityInterval, make(chan uint64, maxTransferWindow)
-			if err := next.runReplacement(ctx, listeners, listener); err != nil {
+			if err := next.runReplacement(ctx, listeners, listener, workers); err != nil {
 				isBusy.Store(false)
 				slog.Warn("replacement failed; this process continues", "pid", channel.PeerPID, "error", err)
 			}
@@ -128,7 +128,7 @@ func (inc *incarnation) checkReplaceable() error {
 }
 
 // runReplacement returns an error if this process serves as before. Otherwise it returns when no further published session can move.
-func (next *successor) runReplacement(ctx context.Context, listeners *sockets, replacementListener io.Closer) error {
+func (next *successor) runReplacement(ctx context.Context, listeners *sockets, replacementListener io.Closer, incarnationWorkers *sync.WaitGroup) error {
 	inc, publicListeners := next.inc, public.Listeners{}
 	defer publicListeners.Close()
 	if err := next.awaitStandby(ctx, listeners, publicListeners); err != nil {
@@ -163,6 +163,7 @@ func (next *successor) runReplacement(ctx context.Context, listeners *sockets, r
 	inc.service.hasSuccessor.Store(true)
 	slog.Info("replaced by a new process", "pid", next.channel.PeerPID, "remaining_session_count", inc.gate.getStatus().sessionCount)
 	inc.service.drain()
+	incarnationWorkers.Go(func() { inc.waitForUnitEnd(ctx) })
 	// A session that is still connecting moves once it is open.
 	_ = next.transferSessions(ctx, func() bool { return false })
 	if ctx.Err() != nil {

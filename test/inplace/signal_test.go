@@ -1,6 +1,9 @@
 package inplace
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"net"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -25,4 +28,23 @@ func TestSignalBeforeTheFinishResetsNoNewClient(t *testing.T) {
 		waitForFailureCount(t, filepath.Join(s.Directory, "logs", gatewayName+".log"), index+1)
 	}
 	all.stop()
+}
+
+// A session that is still connecting keeps the old process.
+func TestSecondSignalToAUnitsMainProcessEndsItsPredecessor(t *testing.T) {
+	s := startSite(t, 1)
+	s.holdReplacement()
+	notifications, err := net.ListenPacket("unixgram", fmt.Sprint("@notify-", rand.Uint64()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer notifications.Close()
+	s.environment = []string{"NOTIFY_SOCKET=" + notifications.LocalAddr().String()}
+	next := s.replaceGateway()
+	signalProcess(t, next.Pid, syscall.SIGTERM)
+	waitForLog(t, next.logPath, "waiting for the exit of earlier processes")
+	signalProcess(t, next.Pid, syscall.SIGTERM)
+	waitForExit(t, next.Pid)
+	waitForExit(t, s.node.PID)
+	waitForLog(t, filepath.Join(s.Directory, "logs", gatewayName+".log"), "event=session_close")
 }

@@ -42,6 +42,8 @@ type site struct {
 	*harness.Cluster
 	t     *testing.T
 	flags []string
+	// environment holds further variables for the new processes.
+	environment []string
 	// node is the first process of gateway-0.
 	node harness.Node
 }
@@ -125,6 +127,7 @@ func (s *site) startSuccessor(flags ...string) *gatewayProcess {
 	}
 	defer log.Close()
 	command := s.newGatewayCommand(flags...)
+	command.Env = append(command.Env, s.environment...)
 	command.Stderr, command.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	process, started := &gatewayProcess{logPath: log.Name(), exited: make(chan struct{})}, make(chan error)
 	go func() {
