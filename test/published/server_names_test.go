@@ -197,12 +197,15 @@ func TestServerNames(t *testing.T) {
 			}
 		}
 	})
-	run("only HTTP/1.1 is offered", func(t *testing.T, _ *harness.Cluster) {
+	run("only HTTP/1 is offered", func(t *testing.T, _ *harness.Cluster) {
 		config := certificate.newClientConfig(strings.ToUpper(terminated.DNSName))
 		config.NextProtos = []string{"h2", "http/1.1"}
 		if conn, _ := dialTLS(t, endpoint, config); conn.ConnectionState().NegotiatedProtocol != "http/1.1" {
 			t.Errorf("the protocol is %q, expected http/1.1", conn.ConnectionState().NegotiatedProtocol)
 		}
+		config.NextProtos = []string{"http/1.0"}
+		conn, _ := dialTLS(t, endpoint, config)
+		requireEcho(t, conn)
 		config.MinVersion, config.MaxVersion = tls.VersionTLS10, tls.VersionTLS11
 		if tls.Client(dialEndpoint(t, endpoint), config).Handshake() == nil {
 			t.Error("a handshake with TLS 1.1 succeeded")

@@ -90,14 +90,14 @@ func listWildcardDomains(certificate *tls.Certificate, now time.Time) (domains [
 	return domains
 }
 
-// newTLSConfig offers only HTTP/1.1. A browser would use one HTTP/2 connection for all names of the
+// newTLSConfig offers only HTTP/1.1 and HTTP/1.0. A browser would use one HTTP/2 connection for all names of the
 // certificate, and so send one tenant's requests to another tenant's backend.
 //
 // Only TLS 1.2 gets session tickets. Those of TLS 1.3 follow the handshake, so a client that sends and closes
 // without a read would have unread input, and its kernel would discard the unsent bytes and send a RST.
 func (source *certificateSource) newTLSConfig() *tls.Config {
 	config := &tls.Config{
-		MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"},
+		MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1", "http/1.0"},
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return source.current.Load(), nil },
 	}
 	withoutTickets := config.Clone()
