@@ -111,14 +111,18 @@ func (scope *scopedDialer) applyConfig(ctx context.Context, config client.Config
 	}
 	ctx, cancel := context.WithTimeout(ctx, scopeCheckTimeout)
 	defer cancel()
-	next := previous.WithToken(config.Token)
+	next, isExchanged := previous.WithToken(config.Token), false
 	if needsNewClient {
 		var err error
 		if next, err = client.New(config, scope.app.getClientOptions()); err != nil {
 			return
 		}
-		// After the exchange below, this is the previous client.
-		defer func() { next.Close() }()
+		// The previous client stays open, because it repeats the End frames of its sessions. Its idle connections expire.
+		defer func() {
+			if !isExchanged {
+				next.Close()
+			}
+		}()
 		if !scope.checkCluster(ctx, next, previous.CA()) {
 			return
 		}
@@ -128,8 +132,8 @@ func (scope *scopedDialer) applyConfig(ctx context.Context, config client.Config
 	}
 	scope.mutex.Lock()
 	defer scope.mutex.Unlock()
-	if scope.dialer == previous {
-		scope.dialer, scope.token, scope.brokers, next = next, config.Token, config.Brokers, previous
+	if isExchanged = scope.dialer == previous; isExchanged {
+		scope.dialer, scope.token, scope.brokers = next, config.Token, config.Brokers
 	}
 }
 

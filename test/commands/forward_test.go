@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/internal/control/store/storetest"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 func TestForwardServesSeveralPortsOnBothLoopbackAddresses(t *testing.T) {
@@ -241,6 +244,42 @@ func TestForwardFollowsTheBrokersOfItsFile(t *testing.T) {
 	address := strings.Fields(harness.StartProcess(t, cluster.NewOvgateCommand("forward", "web", "0:79", "--config", path)))[2]
 	check(t, config.Save(path))
 	expectText(t, readLine(t, dialLocal(t, address)), "web demo")
+}
+
+func TestForwardEndsAnOlderSessionAfterAChangeOfTheBrokers(t *testing.T) {
+	nft := testenv.RequireProgram(t, "nft")
+	if !testenv.EnterNetworkNamespace(t) {
+		return
+	}
+	cluster := harness.Start(t, "--controls", "1", "--gateways", "1", "--hosts", "1", "--gateway-flag=--reattach-timeout=1h")
+	cluster.RunSim("vm", "create", "web")
+	config, err := client.LoadConfig(cluster.ConfigFile)
+	check(t, err)
+	path := filepath.Join(t.TempDir(), "config.yaml")
+	check(t, config.Save(path))
+	address := strings.Fields(harness.StartProcess(t, cluster.NewOvgateCommand("forward", "web", fmt.Sprint("0:", harness.EchoPort), "--config", path, "--client-timeout=5s")))[2]
+	older := dialLocal(t, address)
+	harness.RequireEcho(t, older)
+	olderID := cluster.ListSessions()[0].ID
+	config.Brokers = append(config.Brokers, storetest.ReserveAddress(t))
+	check(t, config.Save(path))
+	harness.RequireEcho(t, dialLocal(t, address))
+
+	gateway := netip.MustParseAddrPort(cluster.GetNodeFlag("gateway-0", "listen"))
+	rule := fmt.Sprintf("ip daddr %s th dport %d drop; ip saddr %[1]s th sport %[2]d drop", gateway.Addr(), gateway.Port())
+	runProgram(t, cluster.NewCommand(nft, "table ip outage { chain input { type filter hook input priority 0; "+rule+"; }; }"))
+	if _, err := older.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Fatalf("a read in the outage returned %v, expected the client timeout's reset", err)
+	}
+	// The kernel would deliver the End frame after the outage.
+	runProgram(t, cluster.NewCommand("ss", "--kill", "dst", gateway.String()))
+	runProgram(t, cluster.NewCommand(nft, "delete table ip outage"))
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		if slices.ContainsFunc(cluster.ListSessions(), func(session harness.Session) bool { return session.ID == olderID }) {
+			return errors.New("the gateway still has the older session")
+		}
+		return nil
+	})
 }
 
 func TestForwardLeavesAnIgnoredSIGINTIgnored(t *testing.T) {
