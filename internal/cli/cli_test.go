@@ -153,7 +153,7 @@ func TestSSHOptionsMoveBehindTheVM(t *testing.T) {
 func TestParseVMFile(t *testing.T) {
 	expected := []*ovgatev1.VM{{Name: "web", ProviderId: "i,1", Overlay: "prod", Tenant: "demo"}, {Name: "db", ProviderId: "002", Overlay: "prod", Tenant: "acme"}}
 	for _, content := range []string{
-		byteOrderMark + "# export; all\r\nName, provider_id,overlay,tenant\r\nweb,\"i,1\",prod,\r\n\r\ndb,002 ,prod,acme\r\n",
+		"\uFEFF# export; all\r\nName, provider_id,overlay,tenant\r\nweb,\"i,1\",prod,\r\n\r\ndb,002 ,prod,acme\r\n",
 		"Name;Provider ID;Overlay;Tenant;\rweb;i,1;prod;;\r;;;;\r  \rdb;002;prod;acme\r",
 		"# a, b\ntenant\tname\tRemarks\tprovider-id\toverlay\n\tweb\t\ti,1\tprod\nacme\tdb\tcaf\xe9\t002\tprod\t",
 	} {

@@ -94,7 +94,7 @@ published services and of old clients cannot move. To end the sessions instead, 
 	})
 	command.Flags().BoolVar(&shouldWait, "wait", false, "wait until the last session has ended or moved, with progress on stderr")
 	command.Flags().BoolVar(&shouldTransfer, "transfer", false, "move the sessions to other gateways (default: true with --deadline, otherwise as the drain has it)")
-	command.Flags().DurationVar(&deadline, "deadline", 0, "transfer the sessions, and reset those that remain, spread over a period that ends after this duration (default: never)")
+	command.Flags().Var((*longDuration)(&deadline), "deadline", "transfer the sessions, and reset those that remain, spread over a period that ends after this duration (default: never)")
 	return command
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -20,10 +21,7 @@ import (
 	"github.com/ovgate/ovgate/internal/util/sizelimit"
 )
 
-const (
-	maxTokenSize  = 4 << 10
-	byteOrderMark = "\uFEFF"
-)
+const maxTokenSize = 4 << 10
 
 type loginOptions struct {
 	brokers                    []string
@@ -75,11 +73,11 @@ of version 0.1.0 needs --ca-file.`,
 
 // readToken sets config's token from stdin, and its CA.
 func (app *application) readToken(ctx context.Context, config *client.Config, caFile string) error {
-	input, err := io.ReadAll(io.LimitReader(app.In, maxTokenSize))
+	input, err := io.ReadAll(io.LimitReader(decodeText(app.In), maxTokenSize))
 	if err != nil {
 		return fmt.Errorf("read the token from stdin: %w", err)
 	}
-	config.Token = strings.TrimSpace(strings.TrimPrefix(string(input), byteOrderMark))
+	config.Token = strings.TrimSpace(string(input))
 	if err := checkToken(config.Token); err != nil {
 		return err
 	}
@@ -145,6 +143,9 @@ func (app *application) runLogin(ctx context.Context, options loginOptions) erro
 func (app *application) obtainCA(ctx context.Context, config client.Config, caFile string) (string, error) {
 	if caFile != "" {
 		ca, err := sizelimit.ReadFile(caFile)
+		if err == nil {
+			ca, err = io.ReadAll(decodeText(bytes.NewReader(ca)))
+		}
 		return string(ca), err
 	}
 	ca, err := client.FetchCA(ctx, config.Brokers, config.Token, app.getClientOptions())

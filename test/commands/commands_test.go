@@ -17,6 +17,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/test/harness"
 )
 
@@ -108,6 +112,20 @@ func TestConnectInputsAndRefusals(t *testing.T) {
 	expectText(t, cluster.RunOvgate("doctor", "web", "7"), "accepted a connection from")
 	_, err := runWithInput(cluster, "", "doctor", "web", "8")
 	expectFailure(t, err, `step "guest port" failed`)
+}
+
+func TestLoginReadsFilesWithAByteOrderMark(t *testing.T) {
+	cluster := startCluster(t)
+	config, err := client.LoadConfig(cluster.ConfigFile)
+	check(t, err)
+	for _, saved := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		token, tokenErr := saved.NewEncoder().String(config.Token + "\r\n")
+		ca, caErr := saved.NewEncoder().Bytes([]byte(config.CA))
+		caFile := filepath.Join(t.TempDir(), "ca.pem")
+		check(t, errors.Join(tokenErr, caErr, os.WriteFile(caFile, ca, 0o600)))
+		_, err := runWithInput(cluster, token, "login", "--config", caFile+".yaml", "--token-stdin", "--ca-file", caFile, "--broker", config.Brokers[0])
+		check(t, err)
+	}
 }
 
 func TestLoginAndTokenRenewalInForward(t *testing.T) {
