@@ -220,3 +220,17 @@ func TestFailoverAfterALongSilenceIsNotSpread(t *testing.T) {
 		}
 	})
 }
+
+func TestStopOfTheProcessDelaysNoPoll(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet, network := startOutage(t, false)
+		time.Sleep(10 * time.Second)
+		fleet.conn.monitor.recordLag(6 * time.Second)
+		time.Sleep(queryInterval)
+		network.isDown.Store(false)
+		start := time.Now()
+		if fleet.gateways[0].adoptSession(); time.Since(start) > 2*queryInterval {
+			t.Errorf("the session continued after %s, expected at most %s", time.Since(start), 2*queryInterval)
+		}
+	})
+}

@@ -88,8 +88,10 @@ type Conn struct {
 	heartbeatSource heartbeatSource
 	// gatewayTimeoutMillis is the ClientTimeoutMs of the last Opened or Attached frame.
 	gatewayTimeoutMillis uint32
-	gatewayWitnesses     unique.Handle[string]
-	failure              *Error // nil after an orderly end
+	// The first witnessGatewayCount of gatewayWitnesses are gateways, and the others control nodes.
+	witnessGatewayCount int
+	gatewayWitnesses    unique.Handle[string]
+	failure             *Error // nil after an orderly end
 	// These are values of readClock. suspectedAt is 0, or the time of the last Suspected frame that the monitor was told of.
 	heardAt, suspectedAt, nextGuestProbe, endedAt time.Duration
 

@@ -40,8 +40,6 @@ type failover struct {
 	ticket *ovgatev1.Signed
 	// acknowledged is the offset in the last Ack frame. The upload keeps frame.FailoverTailSize bytes before it.
 	acknowledged frame.Offset
-	// gatewayCount is the number of Conn.gatewayWitnesses that are gateways.
-	gatewayCount int
 	// attempt is nil unless the session has lost its holder since it was last attached.
 	attempt *failoverAttempt
 }
@@ -93,7 +91,7 @@ func (watch *watch) addSuccessor(gateway *ovgatev1.GatewayAddress) {
 // knowsSuccessor reports whether a failover's next connection needs no search. A handshake that fails during
 // congestion says nothing about its gateway, and a search would cost more than the next one. It requires the mutex.
 func (conn *Conn) knowsSuccessor() bool {
-	if !conn.mayFailOver() || conn.failover.gatewayCount == 0 {
+	if !conn.mayFailOver() || conn.witnessGatewayCount == 0 {
 		return false
 	}
 	attempt := conn.failover.attempt
@@ -109,8 +107,8 @@ func (watch *watch) selectSuccessor(conn *Conn, isDenied bool) *holder {
 	case len(watch.successors) > 0:
 		return new(watch.successors[index%len(watch.successors)])
 	case conn.knowsSuccessor():
-		if endpoints := strings.Fields(conn.gatewayWitnesses.Value()); len(endpoints) >= conn.failover.gatewayCount {
-			return &holder{endpoint: endpoints[index%conn.failover.gatewayCount], isFailover: true, lostHolder: watch.incarnation}
+		if endpoints := strings.Fields(conn.gatewayWitnesses.Value()); len(endpoints) >= conn.witnessGatewayCount {
+			return &holder{endpoint: endpoints[index%conn.witnessGatewayCount], isFailover: true, lostHolder: watch.incarnation}
 		}
 	}
 	return nil

@@ -239,17 +239,20 @@ func TestSearchAfterACrashFindsTheSessionOnASlowNetwork(t *testing.T) {
 }
 
 func TestSilenceEndsNoSessionAfterANewTransfer(t *testing.T) {
-	for name, transferCount := range map[string]uint64{"no new transfer": 7, "new transfer": 8} {
+	for name, test := range map[string]struct {
+		transferCount uint64
+		isFinal       bool
+	}{"no new transfer": {7, false}, "new transfer": {8, false}, "new transfer with a final count": {8, true}} {
 		runSubtestInBubble(t, name, func(t *testing.T) {
 			fleet, _ := startLateFleet(t, 3, 40*time.Millisecond, Options{})
 			fleet.setTransferCount(7)
 			fleet.transferLimit.Store(0) // The witness's count is too old to end the search.
-			fleet.transferCount.Store(transferCount)
-			fleet.isTransferCountFinal.Store(transferCount > 7)
+			fleet.transferCount.Store(test.transferCount)
+			fleet.isTransferCountFinal.Store(test.isFinal)
 			successor, start := fleet.gateways[2], time.Now()
 			successor.isMute.Store(true)
 			fleet.gateways[0].issueVerdict(false)
-			if transferCount == 7 {
+			if test.transferCount == 7 {
 				fleet.requireGatewayLost(t, start, 5*time.Second)
 				return
 			}

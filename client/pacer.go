@@ -129,9 +129,12 @@ func (pacer *pacer) getTimeout() time.Duration {
 // recordLag takes the time by which a timer was late. A process that is short of CPU time knows that before any answer
 // shows it. The lag makes the queries fewer, extends handshakes and spreads failovers. It postpones no round, reattachment or reset.
 func (pacer *pacer) recordLag(lag time.Duration) {
+	if lag > maxLatency {
+		return // The process was stopped. One that lacks CPU time has shorter lags too.
+	}
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	pacer.lagDecayedAt = max(pacer.lagDecayedAt, readClock()+latencyDecayFactor*min(lag, maxLatency))
+	pacer.lagDecayedAt = max(pacer.lagDecayedAt, readClock()+latencyDecayFactor*lag)
 }
 
 // getLag returns the highest decayed lag.

@@ -1,12 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -123,7 +125,7 @@ func (conn *Conn) verifyNotRemoved(ctx context.Context, state tls.ConnectionStat
 		ctx, cancel = context.WithTimeout(ctx, removalCheckTimeout+3*conn.monitor.getTimeout()/2)
 		defer cancel()
 	}
-	if err = client.updateRevocations(ctx, state, requiredAt); err != nil && !isProofEnough {
+	if err = conn.updateRevocations(ctx, state, requiredAt); err != nil && !isProofEnough {
 		return false, fmt.Errorf("ask a broker whether the gateway has been removed: %w", err)
 	}
 	if err != nil && conn.fallback != nil {
@@ -134,8 +136,8 @@ func (conn *Conn) verifyNotRemoved(ctx context.Context, state tls.ConnectionStat
 }
 
 // updateRevocations returns nil once a broker has answered a request from requiredAt or later.
-func (client *Client) updateRevocations(ctx context.Context, gateway tls.ConnectionState, requiredAt time.Duration) error {
-	check, result := client.removals, make(chan error, 1)
+func (conn *Conn) updateRevocations(ctx context.Context, gateway tls.ConnectionState, requiredAt time.Duration) error {
+	check, result := conn.client.removals, make(chan error, 1)
 	select {
 	case check.turn <- struct{}{}:
 	case <-ctx.Done():
@@ -146,7 +148,7 @@ func (client *Client) updateRevocations(ctx context.Context, gateway tls.Connect
 		defer func() { <-check.turn }()
 		var err error
 		if startedAt := readClockWithSuspension(); check.requestedAt < requiredAt {
-			if err = client.fetchRevocations(context.WithoutCancel(ctx), gateway); err == nil {
+			if err = conn.client.fetchRevocations(context.WithoutCancel(ctx), gateway, conn.listNewBrokers()); err == nil {
 				check.requestedAt = startedAt
 			}
 		}
@@ -160,11 +162,23 @@ func (client *Client) updateRevocations(ctx context.Context, gateway tls.Connect
 	}
 }
 
+// listNewBrokers returns the control nodes among the holder's witnesses that the Client's configuration lacks. The brokers may have moved since.
+func (conn *Conn) listNewBrokers() []string {
+	conn.mutex.Lock()
+	endpoints := strings.Fields(conn.gatewayWitnesses.Value())
+	endpoints = endpoints[min(conn.witnessGatewayCount, len(endpoints)):]
+	conn.mutex.Unlock()
+	return slices.DeleteFunc(endpoints, func(endpoint string) bool {
+		_, err := parseBrokerAddress(endpoint)
+		return err != nil || conn.client.brokers.hasAddress(endpoint)
+	})
+}
+
 // fetchRevocations needs no token and no quorum. gateway has the replacements of the CA, if there are any.
-func (client *Client) fetchRevocations(ctx context.Context, gateway tls.ConnectionState) (err error) {
+func (client *Client) fetchRevocations(ctx context.Context, gateway tls.ConnectionState, newBrokers []string) (err error) {
 	pool := client.brokers
-	if successor := client.decodeStapledSuccessor(gateway); successor != nil {
-		if pool, err = newBrokerPool(client.listBrokerAddresses(), successor.NewClientTLS(ovgatev1.Role_ROLE_CONTROL), client.options); err != nil {
+	if verifier := cmp.Or(client.decodeStapledSuccessor(gateway), client.verifier); verifier != client.verifier || len(newBrokers) > 0 {
+		if pool, err = newBrokerPool(append(client.listBrokerAddresses(), newBrokers...), verifier.NewClientTLS(ovgatev1.Role_ROLE_CONTROL), client.options); err != nil {
 			return err
 		}
 		defer pool.transport.CloseIdleConnections()

@@ -187,3 +187,17 @@ func TestEachSessionHasItsOwnAttachKey(t *testing.T) {
 		}
 	})
 }
+
+// The holder names the broker's new address among its witnesses, and announces a removal.
+func TestFailoverAsksABrokerThatHasMoved(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleetWithOptions(t, 2, Options{Failover: true})
+		moved, successor := fleet.startBroker(nil), fleet.gateways[1]
+		moved.revocation.Store(&ovgatev1.Revocation{Name: "gateway-9", IssuedBeforeUnix: math.MaxInt64})
+		fleet.broker.refusal.Store(newRefusal(connect.CodeUnavailable, "moved"))
+		fleet.leg.sendMessage(frame.TypeFailoverTicket, &ovgatev1.Signed{})
+		fleet.leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{Endpoints: []string{successor.getEndpoint(), moved.address}, GatewayCount: 1, LatestRevocationUnix: math.MaxInt64})
+		fleet.gateways[0].issueVerdict(false)
+		successor.acceptAttach()
+	})
+}

@@ -22,6 +22,8 @@ const (
 	// retryInterval follows a round without an answer from a witness that has answered before. All clients of a gateway ask for
 	// its verdict at the same time, so that is more often a queue than a further failure.
 	retryInterval = 2 * queryInterval
+	// Until the first answer, promptRoundCount rounds are at most retryInterval apart. The last starts within 5 s of a crash.
+	promptRoundCount = 4
 	// brokerDelay is the time for which a TCP connection may be pending before a broker is asked too.
 	brokerDelay = 2*queryInterval - timerSlack
 	// timerSlack allows for rounds that are not exactly periodic.
@@ -53,6 +55,8 @@ type roundInput struct {
 	answeredAt, timeout time.Duration
 	// isSuspected is set while the gateway sends Suspected frames.
 	isSuspected, hasPendingStream bool
+	// passesDatagrams is the pacer's.
+	passesDatagrams bool
 	// allowWitnesses returns how many of count witnesses the budget allows, and charges them to it.
 	allowWitnesses func(count int) int
 }
@@ -65,8 +69,9 @@ type querySchedule struct {
 	isProxied bool
 	// roundAt is the time of the last round, and repeatedAt that of the last one with repeatsWitness.
 	roundAt, repeatedAt time.Duration
-	// roundCount is the number of changes of roundAt.
-	roundCount int
+	// roundCount is the number of changes of roundAt, the first of which was to firstRoundAt.
+	roundCount   int
+	firstRoundAt time.Duration
 	// roundSize is the number of witnesses that the round at roundAt would have asked without a budget.
 	roundSize int
 	// verdictAt is 0, or the earliest time at which a witness that does not hear the gateway expects the verdict.
@@ -119,8 +124,8 @@ func (schedule *querySchedule) planRound(now time.Duration, input roundInput) (n
 		schedule.verdictAt = 0
 	}
 	interval := input.timeout
-	if schedule.roundCount == 1 && input.answeredAt < schedule.roundAt {
-		// The timeout may be that of a congestion that has ended, and the first witness may have failed with the gateway.
+	if schedule.roundCount < promptRoundCount && input.answeredAt < schedule.firstRoundAt {
+		// The timeout may be that of a congestion that has ended, and the first witnesses may have failed with the gateway.
 		interval = min(interval, retryInterval)
 	}
 	isRetry := schedule.hasMissingWitness && input.answeredAt < schedule.roundAt
@@ -154,7 +159,8 @@ func (schedule *querySchedule) planRound(now time.Duration, input roundInput) (n
 	next.asksGateway = next.witnessCount > 0 && (schedule.roundSize == maxRoundSize || schedule.hasMissingWitness && schedule.verdictAt == 0)
 	next.asksBrokers = schedule.streamedAt != 0 && (!input.hasPendingStream || now-schedule.streamedAt >= brokerDelay)
 	next.streamCount = next.witnessCount
-	if !schedule.isProxied {
+	// On a slow route that may block UDP, the wait for a datagram's answer would make the reset late.
+	if isSlowWithoutUDP := input.timeout > retryInterval && !input.passesDatagrams; !schedule.isProxied && !isSlowWithoutUDP {
 		next.streamCount = min(schedule.unansweredCount, next.witnessCount)
 		if now-schedule.roundAt < input.timeout-timerSlack {
 			next.streamCount = 0 // The answers to the last round are not yet overdue.
@@ -169,6 +175,7 @@ func (schedule *querySchedule) planRound(now time.Duration, input roundInput) (n
 	}
 	if next != (round{}) || isRetry {
 		schedule.roundAt, schedule.roundCount = now, schedule.roundCount+1
+		schedule.firstRoundAt = cmp.Or(schedule.firstRoundAt, now)
 	}
 	return next
 }

@@ -133,8 +133,8 @@ func TestStrideReachesEveryWitness(t *testing.T) {
 	}
 }
 
-// The timeout may be that of a congestion that has ended, and the first witness may have failed with the gateway.
-func TestOnlyTheFirstRetryIgnoresALongTimeout(t *testing.T) {
+// The timeout may be that of a congestion that has ended, and the first witnesses may have failed with the gateway.
+func TestOnlyTheFirstRetriesIgnoreALongTimeout(t *testing.T) {
 	const start, timeout = verdictSilence, maxLatency
 	var (
 		schedule   querySchedule
@@ -146,7 +146,7 @@ func TestOnlyTheFirstRetryIgnoresALongTimeout(t *testing.T) {
 			roundTimes = append(roundTimes, now-start)
 		}
 	}
-	if expected := []time.Duration{0, retryInterval, retryInterval + timeout}; !slices.Equal(roundTimes, expected) {
+	if expected := []time.Duration{0, retryInterval, 2 * retryInterval, 3 * retryInterval, 3*retryInterval + timeout}; !slices.Equal(roundTimes, expected) {
 		t.Errorf("the rounds started after %v, expected %v", roundTimes, expected)
 	}
 }

@@ -42,7 +42,7 @@ func (conn *Conn) listSuccessorEndpoints(gateway *holder) []string {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
 	endpoints := strings.Fields(conn.gatewayWitnesses.Value())
-	endpoints = endpoints[:min(len(endpoints), conn.failover.gatewayCount)]
+	endpoints = endpoints[:min(len(endpoints), conn.witnessGatewayCount)]
 	first := slices.Index(endpoints, gateway.endpoint)
 	if first < 0 {
 		return nil

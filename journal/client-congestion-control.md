@@ -117,3 +117,13 @@ The tests are `TestOnlyManagementConnectionsSendPings`, `TestStampedeReusesAPool
 A probe before the first request would keep the queue short, by arithmetic for 17 s in total. It was not built. A probe that ends a wait can only shorten a dial. One that starts a wait would fail dials behind a user's own long queue, and on busy cores.
 
 **The remaining distance of the outage** is as above: the 1,700 queries and 1,400 SYNs a second in the first seconds precede any sample, and the links drop 3,200 packets a second. The script samples once a second.
+
+## Third round
+
+The changes are [polls that see a deep queue](bugs/deep-queue-stays-full.md), [a stored backoff](bugs/backoff-ends-with-its-process.md) and [four prompt rounds](bugs/latency-sample-delays-a-reset.md). Six cores, while the machine's load was between 55 and 510.
+
+| Case | Before | With the polls | With all |
+| --- | --- | --- | --- |
+| 760 users, outage of 5 s | 8, 11, 20 s | 6, 8, 9 s | 12, 8, 8 s; with two prompt rounds 11 and 21 s |
+
+The run of 12 s had a gateway that became degraded during the recovery, and moved its sessions over the full links.
