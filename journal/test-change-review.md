@@ -207,3 +207,24 @@ Two independent readings, of the tests that changed from 6c02e495 to db2e2a3a. T
 | `TestSilenceEndsNoSessionAfterANewTransfer` has a higher count of transfers only if that is final. | **One case is gone**, and has no successor. |
 | The firewall's test lost two waits. | One reader saw it fail without its fix. The other thinks that it can now pass without reaching its trigger. |
 | `TestUpgradeAndRollBack` checks fewer processes if the old release is not 19bcf43. | The default is unchanged. |
+
+## The rest of the tenth review
+
+| Change that it had found weaker | Correction |
+| --- | --- |
+| With failover, a guest had no deadline, and the rules for drains and former holders were skipped. | The run waits for the guests, which have 30 s more than P3 allows. Both rules apply. The first run failed by 2.6 s, because an agent does not count its VM's pauses. docs/failover.md allows more than that, so the rule now adds those pauses. |
+| Any migration excused missing bytes, and any close by the guest a lost session. | Only the documented limits do. No share of failovers is required, since each loss needs its own excuse. |
+| Within 1 s of a transfer, no deadline applied. | A session that ends with `gateway_lost` has P3's limits, and a gateway is killed during its drain. A client that aborts first still has none, and the first three runs had no such case. |
+| A failover had 7 s from the loss. | It has 2 s from the logged verdict. |
+| "No failover ticket" was excused for a whole pause. | The excuse stays, and the bug has an expected failure. |
+| No test released a retained address after an orderly close. | One does. The workloads still exempt every retained address, because a bound would add a minute to each run. |
+| The test of the memory budget had become serial after an untraced timeout. | It asserts the longest gap. Four copies on four cores, twice, had at most 0.5 s, so slowness is the probable cause. It stays serial. |
+| The accept queue's tests had become serial. | A new case accepts ten connections a second, and takes 5.0 s for 50. |
+| The flood test stopped its gateway for longer whenever no limit appeared. | It does so only while no socket has overflowed. |
+| The session limit's test waited 1.5 s for the standby. | 0.3 s. It passed 30 of 30 runs. |
+| `Transfers` needed no case of the address rule. | It needs a gateway that restarts beside its former sessions. |
+| `every-fault.yaml` had a slower ramp-up. | Restored. |
+| `storm-reboot.yaml` had no limit on a drain. | 20 s beyond its longest blackout. It was not run. |
+| `drain.yaml` had lost its limit on refusals, and gained retries. | The limit is back, and no attempt of that phase was refused in six runs. Without the retries, three of those runs, of 0.2.0 and of the present code, lacked one or two of the first 250 sessions. Three of four gateways begin to drain as those open, which is the probable cause, so the retries stay. |
+
+Two remain: the run's end does not abort a plain TCP client's blocked upload, and the benchmark deletes no network device during a stall.

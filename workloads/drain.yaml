@@ -18,6 +18,8 @@ skew:
   shared_prefix_fraction: 0.8
 sessions:
   concurrent_count: 250
+  # A first attempt can get only the three gateways whose drains begin with the ramp-up.
+  reconnect: {immediate_fraction: 0.8, initial_backoff_ms: 100, max_backoff_ms: 3000}
   kinds:
   - name: shell
     session_count: 100
