@@ -10,6 +10,8 @@
 
 **Not chosen.** The gateway's window steps do not work here: on loopback a window opens only by 64 KiB. A larger receive buffer is limited by `net.core.rmem_max`, which is 208 KiB by default. To read ahead for every blocked connection would double the memory of each.
 
-**What remains.** The query sees only this network namespace, and exists only on Linux.
+**A regression.** The first version also read ahead on `connect`'s stdin during the dial. The independent test of this fix found that the peek for early data then saw the middle of the stream, which the guest got as its first bytes. `connect` now reads ahead only after its first read (`TestSharedInputIsLeftUnchangedUntilItsFirstRead`).
+
+**What remains.** `connect` has no protection while its dial waits. The query sees only this network namespace, and exists only on Linux.
 
 **Test.** `TestClosedProgramsBytesOutlastItsKernelsTimeout`, which shortens the kernel's wait with `TCP_USER_TIMEOUT`, and `TestReadAheadTakesOnlyAClosedProgramsBytesWithinItsLimit`.

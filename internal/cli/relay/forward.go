@@ -85,7 +85,7 @@ func (forwarder *Forwarder) forwardConnection(ctx context.Context, socket *net.T
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	local, err := newLocalConn(socket, resetPolicy{clientTimeout: forwarder.ClientTimeout, abort: cancel, reportWait: func() {
+	local, err := newLocalConn(socket, resetPolicy{clientTimeout: forwarder.ClientTimeout, ownsInput: true, abort: cancel, reportWait: func() {
 		forwarder.abortedCount.Add(1)
 		context.AfterFunc(ctx, func() { forwarder.abortedCount.Add(-1) })
 	}})

@@ -18,6 +18,8 @@ type resetPolicy struct {
 	abort         func()
 	// reportWait is called once, when that wait begins.
 	reportWait func()
+	// ownsInput allows a read ahead before the first Read. Until then, connect's stdin is left to its peek and to a later command.
+	ownsInput bool
 }
 
 // localSocket is a connection that forward has accepted, or a standard stream of connect.
@@ -79,7 +81,9 @@ func (local *localConn) pollReset() bool {
 	if local.isReading || local.isComplete || local.collectError() != nil {
 		return false
 	}
-	local.readAhead.takeOrphanedInput(local.raw)
+	if local.hasRead || local.policy.ownsInput {
+		local.readAhead.takeOrphanedInput(local.raw)
+	}
 	if local.isReset && local.abortAt.IsZero() {
 		if !local.hasRead && local.readAhead.isEmpty() && !hasUnreadInput(local.raw) {
 			return true

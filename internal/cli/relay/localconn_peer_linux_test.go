@@ -21,7 +21,7 @@ func connectLoopback(t *testing.T, address string) (*net.TCPConn, *localConn) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _, _ = peer.Close(), accepted.Close() })
-	local, err := newLocalConn(accepted.(*net.TCPConn), resetPolicy{clientTimeout: time.Hour, abort: func() {}, reportWait: func() {}})
+	local, err := newLocalConn(accepted.(*net.TCPConn), resetPolicy{clientTimeout: time.Hour, ownsInput: true, abort: func() {}, reportWait: func() {}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -72,3 +72,26 @@ func TestReadAheadTakesOnlyAClosedProgramsBytesWithinItsLimit(t *testing.T) {
 		t.Errorf("a read after the discarded bytes returned %v, expected net.ErrClosed", err)
 	}
 }
+
+func TestSharedInputIsLeftUnchangedUntilItsFirstRead(t *testing.T) {
+	peer, local := connectLoopback(t, "127.0.0.1:0")
+	local.mutex.Lock()
+	local.policy.ownsInput = false
+	local.mutex.Unlock()
+	defer local.releaseMemory()
+	writeUntilBlocked(t, peer)
+	if err := peer.Close(); err != nil {
+		t.Fatal(err)
+	}
+	for readCount := range 2 {
+		for range readAheadPollCount {
+			local.pollReset()
+		}
+		if size := readAheadSize.Load(); (size > 0) != (readCount > 0) {
+			t.Fatalf("%d bytes were read ahead after %d reads, expected some only after the first", size, readCount)
+		}
+		if _, err := local.Read(make([]byte, 1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
