@@ -40,22 +40,28 @@ func TestSSHProxyRefusesSettingsThatItCannotRead(t *testing.T) {
 	}
 
 	// Below the namespace's first process, which it cannot read, the proxy knows only whether a readable ancestor has made its stdin.
-	container := "unshare --pid --fork --mount-proc sh -c '\"$@\"; true' sh setpriv --bounding-set -all --inh-caps -all"
+	const firstProcess = `unshare --pid --fork --mount-proc sh -c '"$@"; true' sh`
+	const container = firstProcess + " setpriv --reuid 65534 --inh-caps +dac_override --ambient-caps +dac_override"
 	for _, proxy := range []string{connect + " %p", "sh -c '" + connect + " %p; true'"} {
 		option := "ProxyCommand=" + container + " " + proxy
 		expectFailure(t, runSSH("", "-F", server.ClientConfigFile, "-o", option, server.HostName), "another PID namespace cannot be checked")
 	}
-	banner, err := harness.Run(cluster.NewCommand("sh", "-c", fmt.Sprintf("%s sh -c 'echo | %s 22 2>&1; true'", container, connect)))
-	if !strings.HasPrefix(banner, "SSH-2.0") {
-		t.Errorf("a client inside the namespace got %q and %v, expected the server's identification", banner, err)
+	// The second client is unreadable too, as after its own setuid, but is of the proxy's user.
+	for _, library := range []string{container + " sh -c 'echo | %s 22 2>&1; true'", firstProcess + " sh -c 'echo | setpriv --bounding-set -all --inh-caps -all %s 22 2>&1; true'"} {
+		if banner, err := harness.Run(cluster.NewCommand("sh", "-c", fmt.Sprintf(library, connect))); !strings.HasPrefix(banner, "SSH-2.0") {
+			t.Errorf("the client %s got %q and %v, expected the server's identification", library, banner, err)
+		}
 	}
 
 	// The query finds a relative path in the client's directory.
-	check(t, os.WriteFile(filepath.Join(directory, "relative"), content, 0o600))
-	command := cluster.NewCommand("ssh", "-F", "relative", "-o", "ProxyCommand=sh -c 'cd / && "+connect+" %p'", server.HostName, "true")
-	command.Dir = directory
-	_, err = harness.Run(command)
-	check(t, err)
+	match := fmt.Sprintf("Match exec \"test $PWD = %s\"\n ControlMaster yes\n ControlPath %[1]s/master\nHost *\n", directory)
+	check(t, os.WriteFile(filepath.Join(directory, "relative"), append([]byte(match), content...), 0o600))
+	for _, change := range []string{"true", "cd /"} {
+		command := cluster.NewCommand("ssh", "-F", "relative", "-o", fmt.Sprintf("ProxyCommand=sh -c '%s && %s %%p'", change, connect), server.HostName, "true")
+		command.Dir = directory
+		_, err = harness.Run(command)
+		expectFailure(t, err, "would start a master connection")
+	}
 
 	// The proxy checks a client whose executable has another name.
 	sshPath, err := exec.LookPath("ssh")

@@ -13,7 +13,7 @@ import (
 type process struct {
 	id, parentID        int
 	executable, command string
-	// directory is the working directory with a trailing slash, or empty if it is unknown.
+	// directory is the working directory with a trailing slash, or empty if it is unknown or this process's.
 	directory string
 	arguments []string
 }

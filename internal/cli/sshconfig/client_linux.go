@@ -16,7 +16,18 @@ func readProcess(id int) (process, error) {
 	commandLine, commandLineErr := os.ReadFile(directory + "cmdline")
 	_, parentID, statusErr := readStatus(strconv.Itoa(id))
 	words := strings.Split(strings.TrimSuffix(string(commandLine), "\x00"), "\x00")
-	return process{id: id, parentID: parentID, executable: executable, directory: directory + "cwd/", command: words[0], arguments: words[1:]}, errors.Join(executableErr, commandLineErr, statusErr)
+	return process{id: id, parentID: parentID, executable: executable, directory: readOtherDirectory(directory + "cwd"), command: words[0], arguments: words[1:]}, errors.Join(executableErr, commandLineErr, statusErr)
+}
+
+// readOtherDirectory returns the target of link with a trailing slash, unless that is this process's working directory.
+func readOtherDirectory(link string) string {
+	own, ownErr := os.Stat(".")
+	other, otherErr := os.Stat(link)
+	path, pathErr := os.Readlink(link)
+	if errors.Join(ownErr, otherErr, pathErr) != nil || os.SameFile(own, other) {
+		return ""
+	}
+	return path + "/"
 }
 
 // readStatus returns the program name and the parent's ID of the process /proc/entry, which every user can read.
@@ -48,7 +59,7 @@ func hasUnreachableClient() bool {
 
 // IsClientHidden reports whether stdin is a pipe or a socket that may lead to a client which FindClient cannot find:
 // an unreachable ancestor is one, or the first process of this PID namespace, or one that has entered it, has passed stdin down.
-// In a container, stdin from an unreadable ancestor may be such a one.
+// In a container, stdin from an unreadable ancestor of another user may be such a one.
 func IsClientHidden() bool {
 	stdin, err := os.Stdin.Stat()
 	if err != nil || stdin.Mode()&(os.ModeNamedPipe|os.ModeSocket) == 0 {
@@ -61,12 +72,18 @@ func IsClientHidden() bool {
 	isInherited := true
 	for ancestor.parentID != 0 {
 		if ancestor, err = readProcess(ancestor.parentID); err != nil {
-			return isInherited && !isInitialPIDNamespace()
+			return isInherited && !isInitialPIDNamespace() && !isOwnProcess(ancestor.id)
 		}
 		inherited, err := os.Stat(fmt.Sprintf("/proc/%d/fd/0", ancestor.id))
 		isInherited = err == nil && os.SameFile(stdin, inherited)
 	}
 	return isInherited
+}
+
+// isOwnProcess also recognizes a process that has called setuid, which makes its other files in /proc unreadable.
+func isOwnProcess(id int) bool {
+	var status syscall.Stat_t
+	return syscall.Stat(fmt.Sprint("/proc/", id), &status) == nil && int(status.Uid) == os.Geteuid()
 }
 
 func isInitialPIDNamespace() bool {
