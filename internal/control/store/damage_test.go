@@ -286,6 +286,7 @@ func newClusterThatNeedsASnapshot(t *testing.T) (c *testCluster, leader, followe
 	leader = c.findLeader()
 	follower = (leader + 1) % 3
 	isIsolated[follower].Store(true)
+	waitUntil(t, "the follower has cut its streams", func() bool { return !c.tryWrite(follower) })
 	// etcd keeps 5,000 entries for a follower that is behind.
 	var writers sync.WaitGroup
 	for range 100 {
@@ -310,6 +311,15 @@ func TestRaftSnapshotThatItsReceiverDamagesIsDetected(t *testing.T) {
 	requireErrorText(t, c.store(follower).Err(), "store replica is damaged")
 	c.reopenUntilReady()
 	c.verifyRecords(0, 1, 2)
+}
+
+func TestWriteWithoutAChecksumPassesNoVerification(t *testing.T) {
+	c := newFilledCluster(t, 1)
+	requireSuccess(t, c.store(0).VerifyDatabase())
+	c.store(0).StopRecorder()
+	c.writeRecords(0, 1)
+	requireErrorText(t, c.store(0).VerifyDatabase(), "has no checksum")
+	requireSuccess(t, c.store(0).Err())
 }
 
 func TestRaftSnapshotIsVerified(t *testing.T) {

@@ -71,6 +71,12 @@ func (s *Store) SetSnapshotDamage(damage func([]byte)) {
 	})
 }
 
+// StopRecorder keeps later writes from getting checksums, as a slow disk does for a while.
+func (s *Store) StopRecorder() { s.node.etcd.Load().stopRecorder() }
+
+// VerifyDatabase is the check that precedes a copy or a Raft snapshot.
+func (s *Store) VerifyDatabase() error { return s.node.verifyOpenDatabase(s.node.etcd.Load()) }
+
 // BlockDatabase keeps the member from applying any write, as a disk that hangs does, until unblock is called.
 func (s *Store) BlockDatabase() (unblock func()) {
 	transaction := s.node.etcd.Load().server.Backend().BatchTx()

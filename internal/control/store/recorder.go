@@ -33,6 +33,8 @@ type checksumRecorder struct {
 
 	// keyCount is the number of keys at the latest revision.
 	keyCount atomic.Int64
+	// hasEnded is set when run has returned.
+	hasEnded atomic.Bool
 	// snapshotChecksums are those of the last Raft snapshot's sender, until its database is verified.
 	snapshotChecksums atomic.Pointer[[]revisionChecksum]
 
@@ -83,6 +85,7 @@ func (r *checksumRecorder) setBaseline(summary *databaseSummary) {
 
 // run returns nil when ctx ends.
 func (r *checksumRecorder) run(ctx context.Context) error {
+	defer r.hasEnded.Store(true)
 	for {
 		if err := r.recordChanges(ctx); err != nil || ctx.Err() != nil {
 			return err

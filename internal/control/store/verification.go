@@ -55,7 +55,23 @@ func (n *node) checkFiles(etcd *etcdMember, attemptCount int, check func() error
 	}
 }
 
+// waitForChecksum returns when the recorder, which a slow disk delays, has every write so far. A write without a checksum would pass any verification.
+func (m *etcdMember) waitForChecksum() error {
+	revision, deadline := m.server.KV().Rev(), time.Now().Add(listPageTimeout)
+	for {
+		if checksums := m.recorder.getChecksums(); checksums[len(checksums)-1].Revision >= revision {
+			return nil
+		}
+		if m.recorder.hasEnded.Load() || time.Now().After(deadline) || !m.sleep(time.Millisecond) {
+			return fmt.Errorf("revision %d has no checksum yet", revision)
+		}
+	}
+}
+
 func (n *node) verifyDatabase(etcd *etcdMember) error {
+	if err := etcd.waitForChecksum(); err != nil {
+		return err
+	}
 	return n.checkFiles(etcd, databaseAttemptCount, func() error {
 		_, err := inspectBackend(etcd.server.Backend(), etcd.recorder.getChecksums())
 		return err
