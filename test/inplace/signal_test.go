@@ -2,6 +2,8 @@ package inplace
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"net"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -17,13 +19,32 @@ func TestSignalBeforeTheFinishResetsNoNewClient(t *testing.T) {
 	all := newTraffic(t)
 	all.addDialers(endpoint, 32)
 	// The old process accepts too for the first 250 ms.
-	for _, delay := range []time.Duration{0, 400 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond} {
+	for index, delay := range []time.Duration{0, 400 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond} {
 		next := s.startSuccessor()
 		waitForLog(t, next.logPath, "accepting in the place of the previous process")
 		time.Sleep(delay)
 		signalProcess(t, next.Pid, syscall.SIGTERM)
 		waitForExit(t, next.Pid)
-		waitForLog(t, filepath.Join(s.Directory, "logs", gatewayName+".log"), fmt.Sprint(`this process continues" pid=`, next.Pid))
+		waitForFailureCount(t, filepath.Join(s.Directory, "logs", gatewayName+".log"), index+1)
 	}
 	all.stop()
+}
+
+// A session that is still connecting keeps the old process.
+func TestSecondSignalToAUnitsMainProcessEndsItsPredecessor(t *testing.T) {
+	s := startSite(t, 1)
+	s.holdReplacement()
+	notifications, err := net.ListenPacket("unixgram", fmt.Sprint("@notify-", rand.Uint64()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer notifications.Close()
+	s.environment = []string{"NOTIFY_SOCKET=" + notifications.LocalAddr().String()}
+	next := s.replaceGateway()
+	signalProcess(t, next.Pid, syscall.SIGTERM)
+	waitForLog(t, next.logPath, "waiting for the exit of earlier processes")
+	signalProcess(t, next.Pid, syscall.SIGTERM)
+	waitForExit(t, next.Pid)
+	waitForExit(t, s.node.PID)
+	waitForLog(t, filepath.Join(s.Directory, "logs", gatewayName+".log"), "event=session_close")
 }

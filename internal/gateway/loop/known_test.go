@@ -1,10 +1,13 @@
 package loop
 
 import (
+	"crypto/ed25519"
 	"testing"
 	"time"
 
+	"github.com/ovgate/ovgate/internal/gateway/session"
 	"github.com/ovgate/ovgate/internal/gateway/transfer"
+	"github.com/ovgate/ovgate/internal/model"
 )
 
 // docs/known-issues.md has these bugs, so each test expects the wrong result.
@@ -20,21 +23,17 @@ func TestKnownBugOldAgentsGuestGetsNoResetOfAMovedSession(t *testing.T) {
 	}
 }
 
-func TestKnownBugClientWithoutASuccessorPreventsEachTransfer(t *testing.T) {
-	loop, s, _ := freezeSession(t)
-	loop.receiveStep(transfer.KindRefused)
-	for range 3 {
-		loop.advanceTime(time.Second)
-		loop.answerPackets()
-		loop.advanceTime(maxRetryDelay)
-		if loop.fleet.messages = nil; !s.canTransfer() {
-			t.Fatal("canTransfer is false after maxRetryDelay")
-		}
-		s.prepareTransfer(otherGateway)
-		s.OnClientUnready()
-		loop.advanceTime(prepareTimeout + unreadyExtension + time.Second)
-		if len(loop.fleet.messages) > 0 || s.transit != nil {
-			t.Fatalf("the holder has sent %v, expected a cancellation without a freeze; if the bug is fixed, update the known issues", loop.fleet.messages)
-		}
+func TestKnownBugSessionThatOpensAsAPauseBeginsCannotFailOver(t *testing.T) {
+	loop := newTransferLoop(t)
+	loop.attachKey = new([ed25519.PublicKeySize]byte)
+	s, _ := loop.startSession(t)
+	s.request.AllowsFailover = true
+	loop.handleDatagram(loop.config.Socket.Endpoint(), loop.peer.receiveSegment(loop.takeSegments()[0]))
+	paused := s.guest.route.location
+	paused.Epoch, paused.State = paused.Epoch+1, model.StatePaused
+	loop.moveRoute(s.guest.route, paused)
+	loop.advanceTime(time.Second)
+	if s.machine.State() != session.Open || s.guest.isProtected {
+		t.Errorf("the state is %d and isProtected is %t, expected an open session without a ticket; if the bug is fixed, update the known issues", s.machine.State(), s.guest.isProtected)
 	}
 }
