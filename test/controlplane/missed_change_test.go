@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,13 +12,14 @@ import (
 	"github.com/ovgate/ovgate/test/harness"
 )
 
-func TestSessionReattachesAfterAMissedCAReplacementWithoutTheControlPlane(t *testing.T) {
-	test := startWebTest(t, "--gateway-flag=--reattach-timeout=10m") // The gateway sees the close, unlike that of a sleeping client.
+// startMissedCAReplacement returns a session whose client is offline until endOutage, and has missed a replacement of the CA.
+func startMissedCAReplacement(t *testing.T) (test webTest, session *client.Conn, endOutage func()) {
+	test = startWebTest(t, "--gateway-flag=--reattach-timeout=10m") // The gateway sees the close, unlike that of a sleeping client.
 	// The client's sockets close at the end of firstNetwork, and it opens none until the end of outage.
 	firstNetwork, startOutage := context.WithCancel(t.Context())
 	defer startOutage()
 	outage, endOutage := context.WithCancel(t.Context())
-	defer endOutage()
+	t.Cleanup(endOutage)
 	dialer := test.NewClient(client.Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		isFirst := firstNetwork.Err() == nil
 		if !isFirst && outage.Err() == nil {
@@ -31,7 +33,7 @@ func TestSessionReattachesAfterAMissedCAReplacementWithoutTheControlPlane(t *tes
 	}})
 	session, err := dialer.Dial(t.Context(), client.Target{Name: "web", Port: harness.EchoPort})
 	requireSuccess(t, err)
-	defer session.Abort()
+	t.Cleanup(func() { session.Abort() })
 	harness.RequireEcho(t, session)
 
 	startOutage()
@@ -40,9 +42,35 @@ func TestSessionReattachesAfterAMissedCAReplacementWithoutTheControlPlane(t *tes
 	test.logIn()
 	test.runRotationStep(adminDirectory, "activate")
 	test.waitForEcho("web")
+	return test, session, endOutage
+}
+
+func TestSessionReattachesAfterAMissedCAReplacementWithoutTheControlPlane(t *testing.T) {
+	test, session, endOutage := startMissedCAReplacement(t)
 	test.RunSim("node", "kill", "controls")
 	endOutage()
 	harness.RequireEcho(t, session)
+}
+
+func TestVerdictIsAcceptedAfterAMissedCAReplacementWithoutTheControlPlane(t *testing.T) {
+	test, session, endOutage := startMissedCAReplacement(t)
+	test.RunSim("node", "kill", session.Info().Gateway)
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		if !strings.Contains(test.RunOvgate("gateway", "list"), "dead") {
+			return errors.New("the gateway has no verdict")
+		}
+		return nil
+	})
+	test.RunSim("node", "kill", "controls")
+	endOutage()
+	select {
+	case <-session.Done():
+		if failure, isFailure := errors.AsType[*client.Error](session.Err()); !isFailure || failure.Code != client.CodeGatewayLost {
+			t.Errorf("the session ended with %v, expected gateway_lost", session.Err())
+		}
+	case <-time.After(harness.IOTimeout):
+		t.Error("the session of the dead gateway is still open")
+	}
 }
 
 func TestRestoredSuspensionEndsSessionsOnlyAtTheConfirmation(t *testing.T) {
