@@ -3,7 +3,6 @@ package policy
 import (
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"testing"
 	"time"
@@ -55,7 +54,7 @@ func TestBandwidthLimitCoversManyUploads(t *testing.T) {
 	test.waitForFeeds()
 	startTime := time.Now()
 	for _, conn := range conns {
-		_, err := io.WriteString(conn, string(make([]byte, 16<<10)))
+		_, err := conn.Write(make([]byte, 16<<10))
 		requireSuccess(t, err)
 	}
 	type sessionRow struct {
