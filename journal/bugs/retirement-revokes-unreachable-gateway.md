@@ -8,4 +8,4 @@
 
 **Not fixed.** Revoking only gateways that have shown the first certificate after the activation would keep these sessions. But a gateway with a stolen certificate could then stay trusted by not reporting.
 
-**Test.** `TestKnownBugRetirementRevokesARenewedGatewayThatIsCutOff` in `test/controlplane`.
+It was [fixed later](retirement-revokes-a-cut-off-gateway.md), and that page names the test.
