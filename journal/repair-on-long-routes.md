@@ -66,8 +66,19 @@ The staged test can now delay each small segment before the gateway reads it. Ti
 
 The late segment looked like an unannounced pause. The second repair's request then made the guest send three full segments at its lowest rate. **The rest is open:** the delay is in the sample that ends the repair. `tcp.TestKnownBugLateGatewayPacesAGuest` shows it.
 
-The stall of 51 s, with two segments every 2.8 s, did not occur in these runs. It may be BBR's detection of a policer, which fixes the rate for 48 round trips (not confirmed).
+The stall of 51 s, with two segments every 2.8 s, did not occur in these runs. It may be BBR's detection of a policer, which fixes the rate for 48 round trips, as it did for [lost window steps](bugs/lost-window-steps-slow-a-guest.md) (not confirmed).
+
+The packets of a lost flight at 400 ms, in s from the resume:
+
+| Time | Packets |
+| --- | --- |
+| 0 | The probe, its answer, ICMP errors, one full retransmission, and its ACK with the small window. That ACK is the low sample. |
+| 0.4 to 2.4 | Three segments of 32 bytes and three retransmissions of them, each read 0.4 s late. The guest's timeout is shorter than that delay. |
+| 2.4, 2.8, 3.5, 3.8 | One to three full segments, paced at about one for each 0.4 s |
+| 4.9 | The rest |
+
+So half of the time is the gateway's own delay, and no silence exceeds 1.2 s. Every sample that the guest can get from such a gateway includes its delay. An open window at 0 would instead leave the guest at one segment for the whole outage.
 
 ## BBR without SACK after a loss
 
-We tried the small window for a guest without SACK that has timed out after a loss, as a further condition beside `hasVoidReports` in `chooseWindow`. After a pause of 8 s, BBR's stall fell from 6,813 to 400 ms. But the three other rows without SACK, two of them CUBIC, rose from at most 6 to about 290 ms, so it was not kept. `tcp.TestKnownBugLossBeforeAPausePacesAGuestWithoutSACK` shows the stall.
+The small window for such a guest was first rejected for its cost to CUBIC, and [later chosen](bugs/loss-before-a-pause-paces-a-guest-without-sack.md).

@@ -45,8 +45,8 @@ func TestKnownFaultsOfGuestTimersStillShow(t *testing.T) {
 	group.Wait()
 }
 
-func TestKnownBugLossBeforeAPausePacesAGuestWithoutSACK(t *testing.T) {
-	c := lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: 5 * time.Second, disabledOptions: []string{"tcp_sack"}}
+func TestKnownBugLossBeforeAPausePacesAGuestWithoutSACKTimestampsOrICMP(t *testing.T) {
+	c := lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: 5 * time.Second, disabledOptions: []string{"tcp_sack", "tcp_timestamps"}, dropsICMP: true}
 	requireKnownStall(t, func(t *testing.T) time.Duration { return c.measureStall(c.startGuest(t)) })
 }
 

@@ -226,7 +226,7 @@ func (c lossCase) measureStall(g *pacedGuest) time.Duration {
 func TestLostPacketBeforeAPauseDoesNotPaceTheGuest(t *testing.T) {
 	t.Parallel()
 	const pause, longPause = 5 * time.Second, 8 * time.Second
-	noTimestamps := []string{"tcp_timestamps"}
+	noTimestamps, neither := []string{"tcp_timestamps"}, []string{"tcp_sack", "tcp_timestamps"}
 	var cases []lossCase
 	for _, algorithm := range []string{"bbr", "cubic"} {
 		for _, loss := range []lossKind{lossFirstSegment, lossOnlySegment} {
@@ -251,6 +251,12 @@ func TestLostPacketBeforeAPauseDoesNotPaceTheGuest(t *testing.T) {
 		lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: pause, idleTime: time.Second, crossing: crossingAck},
 		lossCase{algorithm: "cubic", loss: lossOnlySegment, pause: pause, idleTime: time.Second, crossing: crossingAck},
 		lossCase{algorithm: "cubic", loss: lossOnlySegment, pause: longPause, disabledOptions: []string{"tcp_sack"}},
+		lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: longPause, disabledOptions: []string{"tcp_sack"}},
+		lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: longPause, idleTime: time.Second, disabledOptions: []string{"tcp_sack"}},
+		lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: longPause, disabledOptions: neither},
+		lossCase{algorithm: "cubic", loss: lossOnlySegment, pause: longPause, disabledOptions: neither},
+		lossCase{algorithm: "cubic", loss: lossOnlySegment, pause: longPause, disabledOptions: neither, dropsICMP: true},
+		lossCase{algorithm: "bbr", loss: lossFirstSegment, pause: 25 * time.Second, idleTime: time.Second},
 	)
 	var group sync.WaitGroup
 	for _, c := range cases {
@@ -266,15 +272,15 @@ func TestLostPacketBeforeAPauseDoesNotPaceTheGuest(t *testing.T) {
 	group.Wait()
 }
 
-// A guest without SACK is a known fault of docs/guarantees.md, so it has a pacing delay to report.
+// A guest without SACK keeps the pacing delay of a pause that is too short to break the promise.
 func TestPacingDelayOfALinuxGuestIsReported(t *testing.T) {
 	t.Parallel()
-	c := lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: 3 * time.Second, disabledOptions: []string{"tcp_sack"}}
+	c := lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: 900 * time.Millisecond, disabledOptions: []string{"tcp_sack"}}
 	g := c.startGuest(t)
 	g.inputInterval = 20 * time.Millisecond
 	stall := c.measureStall(g)
 	t.Logf("stall: %s, pacing delay: %s", stall, g.pacingDelay)
-	if stall < time.Second {
+	if stall < c.pause/2 {
 		t.Skipf("the reply ended after %s; the fault depends on BBR's bandwidth samples, and did not show", stall)
 	}
 	if g.pacingDelay < stall/2 || g.pacingDelay > stall {

@@ -131,6 +131,7 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 	if !r.hasRetransmission && !hasLostData {
 		outage -= r.idleTime
 	}
+	isSampled := r.isRateSampled(view) || r.risksStallAfterLoss(view, outage, segmentCount)
 	switch {
 	case outage < minGuestTimeout:
 		return 0, true
@@ -151,14 +152,14 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 	case hasLostData:
 		r.prepareRetransmission(conn, view, now)
 		// After an ACK for a part of a flight, the rate of the retransmissions includes the outage too.
-		isSampled := view.write.isContinuedBy(view.next, view.sendUnacknowledged) || (segmentCount > 0 && view.write.hasSentBulk)
-		if isSampled && isLinux && (r.requestCount == 0 || (r.followsLoss && r.requestCount == 1)) {
+		isRetransmissionSampled := view.write.isContinuedBy(view.next, view.sendUnacknowledged) || (segmentCount > 0 && view.write.hasSentBulk)
+		if isRetransmissionSampled && isLinux && (r.requestCount == 0 || (r.followsLoss && r.requestCount == 1)) {
 			return smallRepairWindow, true
 		}
 		return 0, true
-	case !r.isRateSampled(view) && r.followsLoss && segmentCount > 0:
+	case !isSampled && r.followsLoss && segmentCount > 0:
 		return mss, true
-	case !r.isRateSampled(view):
+	case !isSampled:
 		return 0, true
 	case segmentCount == 0:
 		return r.chooseWindowWithoutFlight(view, now)
@@ -185,6 +186,15 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 		return smallRepairWindow, true
 	}
 	return mss, isMeasured
+}
+
+// risksStallAfterLoss reports whether a flight that may have been sent in loss recovery would make BBR wait for over
+// maxSegmentInterval. The reports of a request add about one delivered segment for each timeout to its rate sample.
+func (r *guestTimerRepair) risksStallAfterLoss(view *repairView, outage, segmentCount time.Duration) bool {
+	if view.hasSACK {
+		segmentCount += time.Duration(getMaxBackoff(outage))
+	}
+	return r.followsLoss && r.hasTimedOut && outage > segmentCount*maxSegmentInterval
 }
 
 // isPacingDelayTolerable reports whether a window of one segment costs BBR less time than a request would.
