@@ -27,9 +27,14 @@ const (
 type verdictRecord struct {
 	Gateway string
 	Time    time.Time
+	// ReplacementTime is when the gateway registered the incarnation after that of the verdict, if it did.
+	ReplacementTime time.Time
 }
 
-var verdictPattern = regexp.MustCompile(`(?m)^time=(\S+) .* msg="issuing a verdict.* gateway=(\S+)`)
+var (
+	verdictPattern      = regexp.MustCompile(`(?m)^time=(\S+) .* msg="issuing a verdict.* gateway=(\S+) incarnation=(\S+)`)
+	registrationPattern = regexp.MustCompile(`(?m)^time=(\S+) .* msg="incarnation registered" incarnation=(\S+)`)
+)
 
 // TestFailoverKeepsPromises loses gateways in every way while VMs migrate. All clients have failover.
 func TestFailoverKeepsPromises(t *testing.T) {
@@ -61,14 +66,24 @@ func TestDisturbedFailoverKeepsPromises(t *testing.T) {
 }
 
 func (r *run) recordVerdicts() {
+	parseTime := func(text string) time.Time {
+		parsed, err := time.Parse(time.RFC3339, text)
+		r.reportError(err)
+		return parsed
+	}
+	var verdicts [][]string
+	replacementTimes := map[string]time.Time{} // by incarnation
 	for _, process := range r.listProcesses() {
 		log, err := os.ReadFile(process.LogFile)
 		r.reportError(err)
-		for _, match := range verdictPattern.FindAllStringSubmatch(string(log), -1) {
-			issueTime, err := time.Parse(time.RFC3339, match[1])
-			r.reportError(err)
-			addRecord(r.history, &r.history.Verdicts, verdictRecord{Gateway: match[2], Time: issueTime})
+		verdicts = append(verdicts, verdictPattern.FindAllStringSubmatch(string(log), -1)...)
+		previous := ""
+		for _, match := range registrationPattern.FindAllStringSubmatch(string(log), -1) {
+			replacementTimes[previous], previous = parseTime(match[1]), match[2]
 		}
+	}
+	for _, match := range verdicts {
+		addRecord(r.history, &r.history.Verdicts, verdictRecord{Gateway: match[2], Time: parseTime(match[1]), ReplacementTime: replacementTimes[match[3]]})
 	}
 }
 
@@ -98,7 +113,9 @@ func (h *history) hasOpenGuestConnection() bool {
 func (c *checker) findVerdictTime(loss faultRecord) time.Time {
 	earliest := c.findQuorumSilence(loss.Node, loss.Inner.Start).Add(resetLimit)
 	for _, verdict := range c.Verdicts {
-		if verdict.Gateway == loss.Node && verdict.Time.After(loss.Outer.Start) && verdict.Time.Before(earliest) {
+		// The verdict for a restart can follow the next incarnation's loss.
+		isForEarlierLoss := !verdict.ReplacementTime.IsZero() && verdict.ReplacementTime.Before(loss.Outer.Start)
+		if verdict.Gateway == loss.Node && !isForEarlierLoss && verdict.Time.After(loss.Outer.Start) && verdict.Time.Before(earliest) {
 			earliest = verdict.Time
 		}
 	}
