@@ -53,7 +53,7 @@ A refused session waited for SYNs at 100, 300 and 700 ms, where 19bcf43 repeated
 
 Such a handshake gives Linux no RTT sample, so its first timeout is 3 s. The agent copied segments only after a sign of loss, which that timeout was. It now also copies a guest's first flight if that has no timestamps. A lost first reply took 3.2 s before, and the test's limit is 2 s.
 
-Copying everything for 10 s after such a SYN-ACK was rejected, since a busy server without timestamps would always pay for it. The rule uses the handshake's record, so it ends with that, after two minutes.
+Copying everything for 10 s after such a SYN-ACK was rejected, since a busy server without timestamps would always pay for it. The rule uses the handshake's record, which ends after two minutes. From then on [only the first segment](bugs/late-first-reply-has-no-copy.md) is copied.
 
 ## Tests
 

@@ -55,7 +55,8 @@ func (attached *Attachment) shouldCacheLocked(key conntrack.Key, outbound *packe
 	}
 	isLossy := now < max(r.lossUntil, time.Duration(attached.plane.lossUntil.Load()))
 	// Without timestamps, a SYN cookie or a repeated SYN-ACK gives Linux no RTT sample, and its first timeout is then 3 s.
-	mayLackRoundTrip := start != end && outbound.GetTimestampValue() == 0 && attached.connections.IsFirstFlight(key, start)
+	mayLackRoundTrip := start != end && outbound.GetTimestampValue() == 0 &&
+		(attached.connections.IsFirstFlight(key, start) || attached.connections.IsFirstSegment(key, start))
 	return isTracked && (isLossy || mayLackRoundTrip), retransmissionDelay > 0
 }
 

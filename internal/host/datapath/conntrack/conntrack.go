@@ -79,6 +79,8 @@ type entry struct {
 	isReset bool
 	// initialSequence is that of the SYN that TrackSYN has seen on this host, or 0.
 	initialSequence seqnum.Value
+	// guestStart is the sequence number with which TrackHandshake has seen the handshake end on this host, or 0.
+	guestStart seqnum.Value
 	// guestNext is the highest end that TrackGuestSequence has seen on this host, at the time guestSentAt, unless that is 0.
 	guestNext   seqnum.Value
 	guestSentAt time.Duration
@@ -154,7 +156,7 @@ func (table *Table) TrackInbound(key Key, incarnation model.IncarnationID, flags
 		next.flags = 0
 	} else {
 		next.guestNext, next.guestSentAt = previous.guestNext, previous.guestSentAt
-		next.initialSequence = previous.initialSequence
+		next.initialSequence, next.guestStart = previous.initialSequence, previous.guestStart
 		next.guestAck, next.isReset = previous.guestAck, previous.isReset
 		next.gatewaySequence, next.gatewayAck, next.hasGatewayNumbers = previous.gatewaySequence, previous.gatewayAck, previous.hasGatewayNumbers
 	}

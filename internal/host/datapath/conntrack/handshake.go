@@ -49,6 +49,10 @@ func (table *Table) TrackHandshake(key Key, flags header.TCPFlags, sequence seqn
 		return
 	case isFromSocket(flags):
 		record.handshake = handshake{}
+		if value, isTracked := table.entries[key]; isTracked {
+			value.guestStart = sequence
+			table.entries[key] = value
+		}
 	case flags == header.TCPFlagRst:
 		record.refusedSequence = sequence
 	}
@@ -59,4 +63,10 @@ func (table *Table) TrackHandshake(key Key, flags header.TCPFlags, sequence seqn
 func (table *Table) IsFirstFlight(key Key, sequence seqnum.Value) bool {
 	start := table.aborted[key].gatewayAck
 	return start != 0 && (sequence == start || table.entries[key].gatewayAck == start)
+}
+
+// IsFirstSegment reports whether sequence is that of the guest's first byte. It needs the handshake on this host, but no record.
+func (table *Table) IsFirstSegment(key Key, sequence seqnum.Value) bool {
+	start := table.entries[key].guestStart
+	return start != 0 && sequence == start
 }
