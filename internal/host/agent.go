@@ -159,6 +159,8 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 		if fastPath, err = fastpath.Open(config.FastPathDevice, socket.Endpoint()); err != nil {
 			return daemon.WrapSettingError("fast-path-device", err)
 		}
+	} else if err := fastpath.DeleteStaleDevices(socket.Endpoint()); err != nil {
+		agent.logger.Warn("devices of an earlier agent's fast path may remain", "error", err)
 	}
 	agent.plane = datapath.New(datapath.Config{
 		FastPath:   fastPath,
@@ -176,7 +178,7 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 		IsDeadAddress: agent.isDeadAddress,
 		NewEvidence:   agent.newResetEvidence,
 	})
-	if err := agent.loadState(config.DataDirectory); err != nil {
+	if err := agent.loadState(config); err != nil {
 		return err
 	}
 	if err := agent.loadDeletions(config.DataDirectory); err != nil {
@@ -248,6 +250,7 @@ func (agent *Agent) joinMesh(credentials *pki.Credentials, socket *tunnel.Socket
 func (agent *Agent) Close() error { return agent.close() }
 
 func (agent *Agent) shutDown() (err error) {
+	agent.waitForReplayFetches()
 	var attachments []*datapath.Attachment
 	agent.eventMutex.Lock()
 	agent.isClosed = true

@@ -48,6 +48,10 @@ func (agent *Agent) restoreFollowers(ctx context.Context, config Config, credent
 		}
 	}
 	exited, err := agent.followers.RestoreFollowers()
+	// A guest may have left under its offer while no agent ran.
+	for id, destination := range agent.followers.ListOffers() {
+		agent.goroutines.Go(func() { agent.domains.DeliverOfferedConnections(id, 0, destination, agent.state.PeekConnections(id)) })
+	}
 	if err == nil && config.Libvirt {
 		agent.followers.MaintainHostChains()
 		agent.goroutines.Go(func() { agent.followers.RecordRanges(record) })
@@ -137,27 +141,13 @@ func (agent followerAgent) EncodeConnections(id model.VMID) []byte {
 	return nil
 }
 
-// AnnounceExit repeats its datagram without awaiting an answer. A gateway that misses all takes a placement here for a rollback.
-func (agent followerAgent) AnnounceExit(id model.VMID) {
-	location := agent.GetEntry(id).Location
-	exit := &ovgatev1.GuestExit{VmId: id[:], Generation: uint64(location.Generation), Epoch: uint64(location.Epoch)}
-	agent.goroutines.Go(func() {
-		for _, delay := range []time.Duration{0, time.Second, 4 * time.Second, 16 * time.Second} {
-			if !wait.Sleep(agent.ctx, delay) {
-				return
-			}
-			for _, gateway := range agent.mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY) {
-				agent.mesh.Send(gateway, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_GuestExit{GuestExit: exit}})
-			}
-		}
-	})
-}
-
 // SendConnections repeats the list, since a datagram may be lost and the first may only exchange the registrations.
 func (agent followerAgent) SendConnections(id model.VMID, destination model.Host, connections []byte) {
 	if len(connections) == 0 {
 		return
 	}
+	epoch := agent.GetEntry(id).Location.Epoch
+	agent.goroutines.Go(func() { agent.domains.DeliverOfferedConnections(id, epoch, destination, connections) })
 	agent.goroutines.Go(func() {
 		for _, delay := range []time.Duration{0, 100 * time.Millisecond, time.Second} {
 			if !wait.Sleep(agent.ctx, delay) {

@@ -1,9 +1,11 @@
 package controlplane
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -102,8 +104,32 @@ func TestTokenLogsInAfterARestoreFromBeforeAReplacementOfTheCA(t *testing.T) {
 	test.RunOvgate("tenant", "list")
 }
 
+func TestRestoreFromBeforeAReplacementOfTheCAAwaitsACutOffHost(t *testing.T) {
+	test := startWebTest(t)
+	rollBack, adminDirectory := test.takeUnconfirmedBackup(), test.copyClusterDirectory()
+	for _, step := range []string{"add", "activate", "retire"} {
+		test.runRotationStep(adminDirectory, step)
+	}
+	test.RunSim("fault", "partition", "host-1", "controls,gateways")
+	rollBack()
+	harness.WaitUntil(t, time.Minute, func() error {
+		log, err := os.ReadFile(test.GetNode("control-0").LogFile)
+		if err == nil && !regexp.MustCompile(`revoking a node .*host-1`).Match(log) {
+			return errors.New("the certificate of host-1 from the backup is not revoked")
+		}
+		return err
+	})
+	test.logIn()
+	test.RunOvgate("confirm-restore", "--force")
+	const refusal = "have not reported their VMs since: host-1;"
+	test.requireRefusal(refusal, "overlay", "create", "new", "--tenant=demo", "--cidr=10.8.0.0/24")
+	test.RunSim("fault", "heal")
+	test.waitForStatus(refusal, false)
+	test.RunOvgate("overlay", "create", "new", "--tenant=demo", "--cidr=10.8.0.0/24")
+}
+
 func TestRenewedGatewayKeepsItsSessionsWithoutTheControlPlane(t *testing.T) {
-	for _, event := range []string{"retirement", "restore"} {
+	for _, event := range []string{"retirement", "restore", "early partition"} {
 		t.Run(event, func(t *testing.T) {
 			test := startWebTest(t)
 			session := test.OpenEchoSession("web", "gateway-1")
@@ -111,11 +137,16 @@ func TestRenewedGatewayKeepsItsSessionsWithoutTheControlPlane(t *testing.T) {
 			test.runRotationStep(adminDirectory, "add")
 			test.logIn()
 			rollBack := test.takeBackup()
-			test.runRotationStep(adminDirectory, "activate")
-			// The confirmation is a report after the reload, which the control node stores within a second.
-			test.RunOvgate("gateway", "drain", "gateway-1")
-			time.Sleep(2 * time.Second)
-			test.RunSim("fault", "partition", "gateway-1", "controls")
+			if event == "early partition" {
+				test.RunSim("fault", "partition", "gateway-1", "controls")
+				test.runRotationStep(adminDirectory, "activate")
+			} else {
+				test.runRotationStep(adminDirectory, "activate")
+				// The confirmation is a report after the reload, which the control node stores within a second.
+				test.RunOvgate("gateway", "drain", "gateway-1")
+				time.Sleep(2 * time.Second)
+				test.RunSim("fault", "partition", "gateway-1", "controls")
+			}
 			test.runRotationStep(adminDirectory, "retire")
 			if event == "restore" {
 				rollBack()
@@ -127,23 +158,5 @@ func TestRenewedGatewayKeepsItsSessionsWithoutTheControlPlane(t *testing.T) {
 			}
 			harness.RequireEcho(t, session)
 		})
-	}
-}
-
-// A fix keeps the session. Remove the known issue then.
-func TestKnownBugRetirementRevokesARenewedGatewayThatIsCutOff(t *testing.T) {
-	test := startWebTest(t)
-	session := test.OpenEchoSession("web", "gateway-1")
-	adminDirectory := test.copyClusterDirectory()
-	test.runRotationStep(adminDirectory, "add")
-	test.logIn()
-	test.RunSim("fault", "partition", "gateway-1", "controls")
-	test.runRotationStep(adminDirectory, "activate")
-	harness.RequireEcho(t, session)
-	test.runRotationStep(adminDirectory, "retire")
-	select {
-	case <-session.Done():
-	case <-time.After(time.Minute):
-		t.Fatal("the session is still open")
 	}
 }

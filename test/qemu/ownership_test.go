@@ -1,8 +1,11 @@
 package qemu
 
 import (
+	"errors"
 	"fmt"
+	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,6 +21,7 @@ func TestUnusualRuns(t *testing.T) {
 		{"withdrawal after a stop on the destination", func(t *testing.T) { s.testWithdrawalAfterStop(t, false) }},
 		{"withdrawal after a restart of the destination", func(t *testing.T) { s.testWithdrawalAfterStop(t, true) }},
 		{"new offer after a rollback", s.testOfferAfterRollback},
+		{"placement of an earlier copy", s.testPlacementOfEarlierCopy},
 		{"connection after the offer", s.testConnectionAfterOffer},
 		{"deletion on the source", s.testDeletionOnTheSource},
 		{"other process on the source", s.testOtherProcessOnTheSource},
@@ -80,6 +84,35 @@ func (s *scenario) testOfferAfterRollback(t *testing.T) {
 	requireSuccess(t, s.newSSHCommand("true"))
 }
 
+// testPlacementOfEarlierCopy leaves the gateways no history, so only the guest's TCP state shows the rollback.
+func (s *scenario) testPlacementOfEarlierCopy(t *testing.T) {
+	idle, advanced := s.startShellSession(t), s.startShellSession(t)
+	exchangeBytes := func(session shellSession) {
+		session.requestBytes(t, "", 10)
+		session.receiveBytes(t, 10)
+	}
+	exchangeBytes(idle)
+	exchangeBytes(advanced)
+	source, destination := s.guest, s.getOtherHost(s.guest.host).startMachine(t, true)
+	source.startBlackout(t, destination)
+	source.switchOver(t, "completed")
+	destination.waitForResume(t)
+	s.runOvgate(t, "vm", "place", s.vmID, "--host", destination.host.name)
+	waitForSuccess(t, func() *exec.Cmd { return destination.host.newAgentCommand(destination.listAttachArguments(s.vmID)...) })
+	exchangeBytes(advanced)
+	killProcess(t, destination.pid)
+	source.execute(t, "cont", "")
+	s.runOvgate(t, "vm", "place", s.vmID, "--host", source.host.name)
+	s.requireOwner(t, source.host)
+	exchangeBytes(idle)
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if count := s.runInGuest(t, fmt.Sprintf("netstat -tn | grep ':%d .*ESTABLISHED' | wc -l", advanced.port)); strings.TrimSpace(count) != "0" {
+			return errors.New("the earlier copy still has the connection that has advanced without it")
+		}
+		return nil
+	})
+}
+
 // testConnectionAfterOffer checks promise P3 for an idle connection whose gateway dies before it can show it to the destination.
 func (s *scenario) testConnectionAfterOffer(t *testing.T) {
 	source, destination := s.guest, s.guest.prepareMigration(t, faultNone)
@@ -92,12 +125,7 @@ func (s *scenario) testConnectionAfterOffer(t *testing.T) {
 	source.switchOver(t, "completed")
 	s.guest = destination
 	s.startGateways(t)
-	harness.WaitUntil(t, waitTimeout, func() error {
-		if count := s.countGatewayConnections(t); count != "0" {
-			return fmt.Errorf("the guest has %s connections from gateways that were killed", count)
-		}
-		return nil
-	})
+	s.waitUntilGuestIsReset(t)
 	killProcess(t, source.pid)
 }
 
@@ -112,4 +140,45 @@ func (s *scenario) testOtherProcessOnTheSource(t *testing.T) {
 			t.Fatalf("the role of another guest is %q after the owner's exit, expected unplaced", role)
 		}
 	}
+}
+
+// TestConnectionAfterTheOfferOutlastsAnAgent is testConnectionAfterOffer while one of the agents is down.
+func TestConnectionAfterTheOfferOutlastsAnAgent(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t)
+	migrateWithoutAgent := func(t *testing.T, isSourceDown bool) {
+		source, destination := s.guest, s.guest.prepareMigration(t, faultNone)
+		s.startShellSession(t)
+		time.Sleep(time.Second) // The delayed ACKs leave before the blackout.
+		down := destination.host
+		if isSourceDown {
+			down = source.host
+		}
+		endProcess(t, down.agentPID, syscall.SIGTERM)
+		source.startBlackout(t, destination)
+		for _, pid := range s.gatewayPIDs {
+			killProcess(t, pid)
+		}
+		source.switchOver(t, "completed")
+		s.guest = destination
+		killProcess(t, source.pid)
+		time.Sleep(1500 * time.Millisecond) // The source's unconfirmed lists have ended.
+		down.startAgent(t)
+		s.startGateways(t)
+		s.waitUntilGuestIsReset(t)
+	}
+	runSteps(t, []step{
+		{"destination", func(t *testing.T) { migrateWithoutAgent(t, false) }},
+		{"source", func(t *testing.T) { migrateWithoutAgent(t, true) }},
+	})
+}
+
+func (s *scenario) waitUntilGuestIsReset(t *testing.T) {
+	t.Helper()
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if count := s.countGatewayConnections(t); count != "0" {
+			return fmt.Errorf("the guest has %s connections from gateways that were killed", count)
+		}
+		return nil
+	})
 }

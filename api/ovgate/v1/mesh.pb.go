@@ -160,6 +160,7 @@ type MeshMessage struct {
 	//	*MeshMessage_ConnectionUpdate
 	//	*MeshMessage_ConnectionAck
 	//	*MeshMessage_SilenceObjection
+	//	*MeshMessage_CertificateProof
 	//	*MeshMessage_AddressQuery
 	//	*MeshMessage_AddressReply
 	//	*MeshMessage_GatewayQuery
@@ -176,7 +177,6 @@ type MeshMessage struct {
 	//	*MeshMessage_GuestReply
 	//	*MeshMessage_FallbackGrant
 	//	*MeshMessage_FallbackAck
-	//	*MeshMessage_GuestExit
 	//	*MeshMessage_SessionClaims
 	//	*MeshMessage_ClaimResults
 	//	*MeshMessage_HolderQuery
@@ -372,6 +372,15 @@ func (x *MeshMessage) GetSilenceObjection() *SilenceObjection {
 	return nil
 }
 
+func (x *MeshMessage) GetCertificateProof() *Signed {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_CertificateProof); ok {
+			return x.CertificateProof
+		}
+	}
+	return nil
+}
+
 func (x *MeshMessage) GetAddressQuery() *AddressQuery {
 	if x != nil {
 		if x, ok := x.Body.(*MeshMessage_AddressQuery); ok {
@@ -511,15 +520,6 @@ func (x *MeshMessage) GetFallbackAck() *FallbackAck {
 	if x != nil {
 		if x, ok := x.Body.(*MeshMessage_FallbackAck); ok {
 			return x.FallbackAck
-		}
-	}
-	return nil
-}
-
-func (x *MeshMessage) GetGuestExit() *GuestExit {
-	if x != nil {
-		if x, ok := x.Body.(*MeshMessage_GuestExit); ok {
-			return x.GuestExit
 		}
 	}
 	return nil
@@ -675,6 +675,11 @@ type MeshMessage_SilenceObjection struct {
 	SilenceObjection *SilenceObjection `protobuf:"bytes,16,opt,name=silence_objection,json=silenceObjection,proto3,oneof"`
 }
 
+type MeshMessage_CertificateProof struct {
+	// A gateway's signed CertificateProof. A gateway or host passes that of its sender to the control nodes.
+	CertificateProof *Signed `protobuf:"bytes,520,opt,name=certificate_proof,json=certificateProof,proto3,oneof"`
+}
+
 type MeshMessage_AddressQuery struct {
 	AddressQuery *AddressQuery `protobuf:"bytes,24,opt,name=address_query,json=addressQuery,proto3,oneof"`
 }
@@ -741,10 +746,6 @@ type MeshMessage_FallbackGrant struct {
 
 type MeshMessage_FallbackAck struct {
 	FallbackAck *FallbackAck `protobuf:"bytes,68,opt,name=fallback_ack,json=fallbackAck,proto3,oneof"`
-}
-
-type MeshMessage_GuestExit struct {
-	GuestExit *GuestExit `protobuf:"bytes,69,opt,name=guest_exit,json=guestExit,proto3,oneof"`
 }
 
 type MeshMessage_SessionClaims struct {
@@ -815,6 +816,8 @@ func (*MeshMessage_ConnectionAck) isMeshMessage_Body() {}
 
 func (*MeshMessage_SilenceObjection) isMeshMessage_Body() {}
 
+func (*MeshMessage_CertificateProof) isMeshMessage_Body() {}
+
 func (*MeshMessage_AddressQuery) isMeshMessage_Body() {}
 
 func (*MeshMessage_AddressReply) isMeshMessage_Body() {}
@@ -847,8 +850,6 @@ func (*MeshMessage_FallbackGrant) isMeshMessage_Body() {}
 
 func (*MeshMessage_FallbackAck) isMeshMessage_Body() {}
 
-func (*MeshMessage_GuestExit) isMeshMessage_Body() {}
-
 func (*MeshMessage_SessionClaims) isMeshMessage_Body() {}
 
 func (*MeshMessage_ClaimResults) isMeshMessage_Body() {}
@@ -867,6 +868,51 @@ func (*MeshMessage_ReplayRequest) isMeshMessage_Body() {}
 
 func (*MeshMessage_ReplayPart) isMeshMessage_Body() {}
 
+// CertificateProof shows that the gateway process with this incarnation has the key of the signing certificate.
+type CertificateProof struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertificateProof) Reset() {
+	*x = CertificateProof{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertificateProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertificateProof) ProtoMessage() {}
+
+func (x *CertificateProof) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertificateProof.ProtoReflect.Descriptor instead.
+func (*CertificateProof) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CertificateProof) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // Hello presents the sender's signed Registration. It is the only unauthenticated control message.
 type Hello struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -878,7 +924,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[1]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +936,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[1]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +949,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{1}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Hello) GetRegistration() *Signed {
@@ -944,7 +990,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[2]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1002,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[2]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1015,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{2}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Heartbeat) GetReplyRequested() bool {
@@ -1045,7 +1091,7 @@ type LinkHealth struct {
 
 func (x *LinkHealth) Reset() {
 	*x = LinkHealth{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1103,7 @@ func (x *LinkHealth) String() string {
 func (*LinkHealth) ProtoMessage() {}
 
 func (x *LinkHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1116,7 @@ func (x *LinkHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHealth.ProtoReflect.Descriptor instead.
 func (*LinkHealth) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{3}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LinkHealth) GetSilentHostCount() uint32 {
@@ -1146,7 +1192,7 @@ type FeedStatus struct {
 
 func (x *FeedStatus) Reset() {
 	*x = FeedStatus{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1204,7 @@ func (x *FeedStatus) String() string {
 func (*FeedStatus) ProtoMessage() {}
 
 func (x *FeedStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1217,7 @@ func (x *FeedStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
 func (*FeedStatus) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{4}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeedStatus) GetCurrent() bool {
@@ -1215,7 +1261,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1273,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1286,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Challenge) GetNonce() uint64 {
@@ -1266,7 +1312,7 @@ type AddressConflict struct {
 
 func (x *AddressConflict) Reset() {
 	*x = AddressConflict{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1324,7 @@ func (x *AddressConflict) String() string {
 func (*AddressConflict) ProtoMessage() {}
 
 func (x *AddressConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1337,7 @@ func (x *AddressConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressConflict.ProtoReflect.Descriptor instead.
 func (*AddressConflict) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{7}
 }
 
 // AddressQuery goes from a host to a gateway, which answers with an AddressReply once it has had the directory's snapshot.
@@ -1304,7 +1350,7 @@ type AddressQuery struct {
 
 func (x *AddressQuery) Reset() {
 	*x = AddressQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1362,7 @@ func (x *AddressQuery) String() string {
 func (*AddressQuery) ProtoMessage() {}
 
 func (x *AddressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1375,7 @@ func (x *AddressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressQuery.ProtoReflect.Descriptor instead.
 func (*AddressQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{7}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AddressQuery) GetIngressAddress() []byte {
@@ -1351,7 +1397,7 @@ type AddressReply struct {
 
 func (x *AddressReply) Reset() {
 	*x = AddressReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1409,7 @@ func (x *AddressReply) String() string {
 func (*AddressReply) ProtoMessage() {}
 
 func (x *AddressReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1422,7 @@ func (x *AddressReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressReply.ProtoReflect.Descriptor instead.
 func (*AddressReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{8}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AddressReply) GetIngressAddress() []byte {
@@ -1405,7 +1451,7 @@ type GatewayQuery struct {
 
 func (x *GatewayQuery) Reset() {
 	*x = GatewayQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1463,7 @@ func (x *GatewayQuery) String() string {
 func (*GatewayQuery) ProtoMessage() {}
 
 func (x *GatewayQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1476,7 @@ func (x *GatewayQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayQuery.ProtoReflect.Descriptor instead.
 func (*GatewayQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{9}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GatewayQuery) GetKnownIncarnations() []uint64 {
@@ -1462,7 +1508,7 @@ type LocationUpdate struct {
 
 func (x *LocationUpdate) Reset() {
 	*x = LocationUpdate{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1520,7 @@ func (x *LocationUpdate) String() string {
 func (*LocationUpdate) ProtoMessage() {}
 
 func (x *LocationUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1533,7 @@ func (x *LocationUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationUpdate.ProtoReflect.Descriptor instead.
 func (*LocationUpdate) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{10}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LocationUpdate) GetLocation() *Location {
@@ -1532,7 +1578,7 @@ type LocationAck struct {
 
 func (x *LocationAck) Reset() {
 	*x = LocationAck{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1590,7 @@ func (x *LocationAck) String() string {
 func (*LocationAck) ProtoMessage() {}
 
 func (x *LocationAck) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1603,7 @@ func (x *LocationAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationAck.ProtoReflect.Descriptor instead.
 func (*LocationAck) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{11}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LocationAck) GetLocation() *Location {
@@ -1592,7 +1638,7 @@ type LocationProbe struct {
 
 func (x *LocationProbe) Reset() {
 	*x = LocationProbe{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1650,7 @@ func (x *LocationProbe) String() string {
 func (*LocationProbe) ProtoMessage() {}
 
 func (x *LocationProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1663,7 @@ func (x *LocationProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationProbe.ProtoReflect.Descriptor instead.
 func (*LocationProbe) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LocationProbe) GetVmId() []byte {
@@ -1637,7 +1683,7 @@ type UnknownVM struct {
 
 func (x *UnknownVM) Reset() {
 	*x = UnknownVM{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1695,7 @@ func (x *UnknownVM) String() string {
 func (*UnknownVM) ProtoMessage() {}
 
 func (x *UnknownVM) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1708,7 @@ func (x *UnknownVM) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownVM.ProtoReflect.Descriptor instead.
 func (*UnknownVM) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UnknownVM) GetVmId() []byte {
@@ -1670,68 +1716,6 @@ func (x *UnknownVM) GetVmId() []byte {
 		return x.VmId
 	}
 	return nil
-}
-
-// GuestExit goes from a host to the gateways when the QEMU process of an offered guest has exited. No copy
-// that ran on that host up to this epoch can continue, so a placement there is no rollback.
-type GuestExit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VmId          []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GuestExit) Reset() {
-	*x = GuestExit{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GuestExit) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GuestExit) ProtoMessage() {}
-
-func (x *GuestExit) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GuestExit.ProtoReflect.Descriptor instead.
-func (*GuestExit) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *GuestExit) GetVmId() []byte {
-	if x != nil {
-		return x.VmId
-	}
-	return nil
-}
-
-func (x *GuestExit) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *GuestExit) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
 }
 
 // RateLimit goes from a gateway whose socket has overflowed to the host of one of its heaviest VMs. The host
@@ -2039,7 +2023,7 @@ type DomainConnections struct {
 	// Package conntrack defines the encoding.
 	Connections []byte `protobuf:"bytes,2,opt,name=connections,proto3" json:"connections,omitempty"`
 	First       bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
-	// From a former host of a libvirt domain: the domain's run, and a nonzero request_id. The host that runs the VM
+	// From a former host of a guest: a nonzero request_id, and the run of a libvirt domain. The host that runs the VM
 	// confirms the part with a DomainConnections that has only that number, as receipt_id.
 	RunId     []byte `protobuf:"bytes,4,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	RequestId uint64 `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -3305,7 +3289,7 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x18ovgate/v1/failover.proto\x1a\x1bovgate/v1/publication.proto\"\xa8\x15\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x18ovgate/v1/failover.proto\x1a\x1bovgate/v1/publication.proto\"\xb4\x15\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -3324,7 +3308,8 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x10address_conflict\x18\r \x01(\v2\x1a.ovgate.v1.AddressConflictH\x00R\x0faddressConflict\x12J\n" +
 	"\x11connection_update\x18\x0e \x01(\v2\x1b.ovgate.v1.ConnectionUpdateH\x00R\x10connectionUpdate\x12A\n" +
 	"\x0econnection_ack\x18\x0f \x01(\v2\x18.ovgate.v1.ConnectionAckH\x00R\rconnectionAck\x12J\n" +
-	"\x11silence_objection\x18\x10 \x01(\v2\x1b.ovgate.v1.SilenceObjectionH\x00R\x10silenceObjection\x12>\n" +
+	"\x11silence_objection\x18\x10 \x01(\v2\x1b.ovgate.v1.SilenceObjectionH\x00R\x10silenceObjection\x12A\n" +
+	"\x11certificate_proof\x18\x88\x04 \x01(\v2\x11.ovgate.v1.SignedH\x00R\x10certificateProof\x12>\n" +
 	"\raddress_query\x18\x18 \x01(\v2\x17.ovgate.v1.AddressQueryH\x00R\faddressQuery\x12>\n" +
 	"\raddress_reply\x18\x19 \x01(\v2\x17.ovgate.v1.AddressReplyH\x00R\faddressReply\x12>\n" +
 	"\rgateway_query\x18\x1e \x01(\v2\x17.ovgate.v1.GatewayQueryH\x00R\fgatewayQuery\x128\n" +
@@ -3343,9 +3328,7 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\vguest_reply\x18B \x01(\v2\x15.ovgate.v1.GuestReplyH\x00R\n" +
 	"guestReply\x12:\n" +
 	"\x0efallback_grant\x18C \x01(\v2\x11.ovgate.v1.SignedH\x00R\rfallbackGrant\x12;\n" +
-	"\ffallback_ack\x18D \x01(\v2\x16.ovgate.v1.FallbackAckH\x00R\vfallbackAck\x125\n" +
-	"\n" +
-	"guest_exit\x18E \x01(\v2\x14.ovgate.v1.GuestExitH\x00R\tguestExit\x12A\n" +
+	"\ffallback_ack\x18D \x01(\v2\x16.ovgate.v1.FallbackAckH\x00R\vfallbackAck\x12A\n" +
 	"\x0esession_claims\x18F \x01(\v2\x18.ovgate.v1.SessionClaimsH\x00R\rsessionClaims\x12>\n" +
 	"\rclaim_results\x18G \x01(\v2\x17.ovgate.v1.ClaimResultsH\x00R\fclaimResults\x12;\n" +
 	"\fholder_query\x18H \x01(\v2\x16.ovgate.v1.HolderQueryH\x00R\vholderQuery\x12>\n" +
@@ -3356,7 +3339,9 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x0ereplay_request\x18\xf7\x01 \x01(\v2\x18.ovgate.v1.ReplayRequestH\x00R\rreplayRequest\x129\n" +
 	"\vreplay_part\x18\xf8\x01 \x01(\v2\x15.ovgate.v1.ReplayPartH\x00R\n" +
 	"replayPartB\x06\n" +
-	"\x04body\"g\n" +
+	"\x04body\"4\n" +
+	"\x10CertificateProof\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
 	"\x0freply_requested\x18\x02 \x01(\bR\x0ereplyRequested\"\xdd\x02\n" +
@@ -3412,13 +3397,7 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\rLocationProbe\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\" \n" +
 	"\tUnknownVM\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\"V\n" +
-	"\tGuestExit\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"z\n" +
+	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\"z\n" +
 	"\tRateLimit\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12&\n" +
 	"\x0fdata_port_index\x18\x02 \x01(\rR\rdataPortIndex\x120\n" +
@@ -3572,20 +3551,20 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(ClaimOutcome)(0),           // 1: ovgate.v1.ClaimOutcome
 	(*MeshMessage)(nil),         // 2: ovgate.v1.MeshMessage
-	(*Hello)(nil),               // 3: ovgate.v1.Hello
-	(*Heartbeat)(nil),           // 4: ovgate.v1.Heartbeat
-	(*LinkHealth)(nil),          // 5: ovgate.v1.LinkHealth
-	(*FeedStatus)(nil),          // 6: ovgate.v1.FeedStatus
-	(*Challenge)(nil),           // 7: ovgate.v1.Challenge
-	(*AddressConflict)(nil),     // 8: ovgate.v1.AddressConflict
-	(*AddressQuery)(nil),        // 9: ovgate.v1.AddressQuery
-	(*AddressReply)(nil),        // 10: ovgate.v1.AddressReply
-	(*GatewayQuery)(nil),        // 11: ovgate.v1.GatewayQuery
-	(*LocationUpdate)(nil),      // 12: ovgate.v1.LocationUpdate
-	(*LocationAck)(nil),         // 13: ovgate.v1.LocationAck
-	(*LocationProbe)(nil),       // 14: ovgate.v1.LocationProbe
-	(*UnknownVM)(nil),           // 15: ovgate.v1.UnknownVM
-	(*GuestExit)(nil),           // 16: ovgate.v1.GuestExit
+	(*CertificateProof)(nil),    // 3: ovgate.v1.CertificateProof
+	(*Hello)(nil),               // 4: ovgate.v1.Hello
+	(*Heartbeat)(nil),           // 5: ovgate.v1.Heartbeat
+	(*LinkHealth)(nil),          // 6: ovgate.v1.LinkHealth
+	(*FeedStatus)(nil),          // 7: ovgate.v1.FeedStatus
+	(*Challenge)(nil),           // 8: ovgate.v1.Challenge
+	(*AddressConflict)(nil),     // 9: ovgate.v1.AddressConflict
+	(*AddressQuery)(nil),        // 10: ovgate.v1.AddressQuery
+	(*AddressReply)(nil),        // 11: ovgate.v1.AddressReply
+	(*GatewayQuery)(nil),        // 12: ovgate.v1.GatewayQuery
+	(*LocationUpdate)(nil),      // 13: ovgate.v1.LocationUpdate
+	(*LocationAck)(nil),         // 14: ovgate.v1.LocationAck
+	(*LocationProbe)(nil),       // 15: ovgate.v1.LocationProbe
+	(*UnknownVM)(nil),           // 16: ovgate.v1.UnknownVM
 	(*RateLimit)(nil),           // 17: ovgate.v1.RateLimit
 	(*InventoryQuery)(nil),      // 18: ovgate.v1.InventoryQuery
 	(*InventoryReply)(nil),      // 19: ovgate.v1.InventoryReply
@@ -3622,39 +3601,39 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*ConnectionProgress)(nil),  // 50: ovgate.v1.ConnectionProgress
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
-	4,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
-	12, // 1: ovgate.v1.MeshMessage.location_update:type_name -> ovgate.v1.LocationUpdate
-	13, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
-	14, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
-	15, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
+	5,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
+	13, // 1: ovgate.v1.MeshMessage.location_update:type_name -> ovgate.v1.LocationUpdate
+	14, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
+	15, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
+	16, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
 	35, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
 	36, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
 	38, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
 	41, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
 	39, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
 	40, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
-	7,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
-	8,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
+	8,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
+	9,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
 	42, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
 	43, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
 	37, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
-	9,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
-	10, // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
-	11, // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
-	41, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
-	18, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
-	19, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
-	17, // 22: ovgate.v1.MeshMessage.rate_limit:type_name -> ovgate.v1.RateLimit
-	20, // 23: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
-	22, // 24: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
-	23, // 25: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
-	41, // 26: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
-	21, // 27: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
-	25, // 28: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
-	26, // 29: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
-	41, // 30: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
-	24, // 31: ovgate.v1.MeshMessage.fallback_ack:type_name -> ovgate.v1.FallbackAck
-	16, // 32: ovgate.v1.MeshMessage.guest_exit:type_name -> ovgate.v1.GuestExit
+	41, // 16: ovgate.v1.MeshMessage.certificate_proof:type_name -> ovgate.v1.Signed
+	10, // 17: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
+	11, // 18: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
+	12, // 19: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
+	41, // 20: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
+	18, // 21: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
+	19, // 22: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
+	17, // 23: ovgate.v1.MeshMessage.rate_limit:type_name -> ovgate.v1.RateLimit
+	20, // 24: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
+	22, // 25: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
+	23, // 26: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
+	41, // 27: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
+	21, // 28: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
+	25, // 29: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
+	26, // 30: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
+	41, // 31: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
+	24, // 32: ovgate.v1.MeshMessage.fallback_ack:type_name -> ovgate.v1.FallbackAck
 	28, // 33: ovgate.v1.MeshMessage.session_claims:type_name -> ovgate.v1.SessionClaims
 	32, // 34: ovgate.v1.MeshMessage.claim_results:type_name -> ovgate.v1.ClaimResults
 	33, // 35: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
@@ -3665,8 +3644,8 @@ var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	47, // 40: ovgate.v1.MeshMessage.replay_request:type_name -> ovgate.v1.ReplayRequest
 	48, // 41: ovgate.v1.MeshMessage.replay_part:type_name -> ovgate.v1.ReplayPart
 	41, // 42: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	6,  // 43: ovgate.v1.Heartbeat.feed_status:type_name -> ovgate.v1.FeedStatus
-	5,  // 44: ovgate.v1.Heartbeat.link_health:type_name -> ovgate.v1.LinkHealth
+	7,  // 43: ovgate.v1.Heartbeat.feed_status:type_name -> ovgate.v1.FeedStatus
+	6,  // 44: ovgate.v1.Heartbeat.link_health:type_name -> ovgate.v1.LinkHealth
 	41, // 45: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
 	49, // 46: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
 	0,  // 47: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
@@ -3713,6 +3692,7 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_ConnectionUpdate)(nil),
 		(*MeshMessage_ConnectionAck)(nil),
 		(*MeshMessage_SilenceObjection)(nil),
+		(*MeshMessage_CertificateProof)(nil),
 		(*MeshMessage_AddressQuery)(nil),
 		(*MeshMessage_AddressReply)(nil),
 		(*MeshMessage_GatewayQuery)(nil),
@@ -3729,7 +3709,6 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_GuestReply)(nil),
 		(*MeshMessage_FallbackGrant)(nil),
 		(*MeshMessage_FallbackAck)(nil),
-		(*MeshMessage_GuestExit)(nil),
 		(*MeshMessage_SessionClaims)(nil),
 		(*MeshMessage_ClaimResults)(nil),
 		(*MeshMessage_HolderQuery)(nil),

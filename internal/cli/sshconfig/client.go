@@ -9,11 +9,19 @@ import (
 	"strings"
 )
 
-// process describes a running program. arguments lacks the program's name.
+// process describes a running program. command is the first word of its command line, and arguments the others.
 type process struct {
-	id, parentID int
-	executable   string
-	arguments    []string
+	id, parentID        int
+	executable, command string
+	// directory is the working directory with a trailing slash, or empty if it is unknown.
+	directory string
+	arguments []string
+}
+
+// isSSH also accepts a link named ssh to an executable such as ssh.openssh, but not one to another client, such as dbclient.
+func (program process) isSSH() bool {
+	name := filepath.Base(program.executable)
+	return name == "ssh" || filepath.Base(program.command) == "ssh" && strings.Contains(name, "ssh")
 }
 
 // Client is the OpenSSH client whose ProxyCommand this process is.
@@ -35,7 +43,7 @@ func findClientFrom(id int) (client Client, isFound bool) {
 		if err != nil {
 			break // The process belongs to another user, or has exited.
 		}
-		if filepath.Base(ancestor.executable) == "ssh" {
+		if ancestor.isSSH() {
 			return Client{ancestor}, true
 		}
 		id = ancestor.parentID
@@ -106,8 +114,13 @@ func isRereadable(path string) bool {
 
 // queryOwnSettings evaluates the client's command line and configuration.
 func (client Client) queryOwnSettings() (ClientSettings, error) {
-	arguments := client.arguments
-	if values := parseCommandLine(arguments); !isRereadable(values['F']) {
+	arguments, values := client.arguments, parseCommandLine(client.arguments)
+	// A ProxyCommand may have changed the directory.
+	directory, path := "", values['F']
+	if path != "" && path != "none" && !filepath.IsAbs(path) {
+		directory, path = client.directory, client.directory+path
+	}
+	if !isRereadable(path) {
 		if values['S'] != "none" {
 			return ClientSettings{}, fmt.Errorf("the ControlPath in -F %s cannot be checked, expected a regular file or the option -S none", values['F'])
 		}
@@ -119,7 +132,7 @@ func (client Client) queryOwnSettings() (ClientSettings, error) {
 			}
 		}
 	}
-	settings, err := queryProgramSettings(client.executable, arguments)
+	settings, err := queryProgramSettings(client.executable, directory, arguments)
 	if err != nil {
 		return ClientSettings{}, fmt.Errorf("read the ControlPath with %s -G: %w", client.executable, err)
 	}

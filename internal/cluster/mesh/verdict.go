@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bytes"
 	"net/netip"
 	"time"
 
@@ -21,9 +22,11 @@ const (
 type storedVerdict struct {
 	signed *ovgatev1.Signed
 	// subject is the dead peer, if it was known, so that it can be told when it wakes up.
-	subject       *Peer
-	issuedUnix    int64
-	isRetirement  bool
+	subject      *Peer
+	issuedUnix   int64
+	isRetirement bool
+	// wasHeard is set if this node has had a message from the subject, which so has outlived its start.
+	wasHeard      bool
 	learnedAt     time.Duration
 	repeatCount   int
 	nextBroadcast time.Duration
@@ -50,7 +53,7 @@ func (mesh *Mesh) GetVerdictAge(incarnation model.IncarnationID) time.Duration {
 	if stored == nil {
 		return 0
 	}
-	if age := time.Since(time.Unix(stored.issuedUnix, 0)); stored.issuedUnix != 0 && age > mesh.getTime() {
+	if age := time.Since(time.Unix(stored.issuedUnix, 0)); stored.issuedUnix != 0 && !stored.wasHeard && age > mesh.getTime() {
 		return age
 	}
 	return mesh.getTime() - stored.learnedAt
@@ -59,7 +62,7 @@ func (mesh *Mesh) GetVerdictAge(incarnation model.IncarnationID) time.Duration {
 // AddVerdict verifies and applies a verdict from the feed, a handoff or a peer.
 func (mesh *Mesh) AddVerdict(signed *ovgatev1.Signed) error {
 	unverified := &ovgatev1.Verdict{}
-	if proto.Unmarshal(signed.GetPayload(), unverified) == nil && mesh.hasValidVerdict(model.IncarnationID(unverified.Incarnation)) {
+	if proto.Unmarshal(signed.GetPayload(), unverified) == nil && mesh.prefersKnownVerdict(model.IncarnationID(unverified.Incarnation), signed) {
 		return nil
 	}
 	verdict, err := mesh.credentials.VerifyVerdict(signed)
@@ -69,14 +72,19 @@ func (mesh *Mesh) AddVerdict(signed *ovgatev1.Signed) error {
 	return err
 }
 
-// hasValidVerdict reports false once the signer of a verdict is removed or expired, because clients then refuse it.
-func (mesh *Mesh) hasValidVerdict(incarnation model.IncarnationID) bool {
-	signed := mesh.GetVerdict(incarnation)
-	if signed == nil {
+// prefersKnownVerdict reports false once the signer of a verdict is removed or expired, because clients then refuse it.
+// So it does if offered signs it again with a newer certificate, because this node may be the last to retire the older one's CA.
+func (mesh *Mesh) prefersKnownVerdict(incarnation model.IncarnationID, offered *ovgatev1.Signed) bool {
+	known := mesh.GetVerdict(incarnation)
+	if known == nil {
 		return false
 	}
-	_, err := mesh.credentials.CheckCertificate(signed.Certificate)
-	return err == nil
+	knownAt, err := mesh.credentials.CheckCertificate(known.Certificate)
+	if err != nil || !bytes.Equal(known.Payload, offered.GetPayload()) {
+		return err == nil
+	}
+	offeredAt, err := mesh.credentials.CheckCertificate(offered.GetCertificate())
+	return err != nil || !offeredAt.After(knownAt)
 }
 
 // IssueVerdict declares the registered gateway incarnation dead, and tells every peer.
@@ -102,7 +110,7 @@ func (mesh *Mesh) applyVerdict(verdict *ovgatev1.Verdict, signed *ovgatev1.Signe
 	subject := mesh.peers.byIncarnation[incarnation]
 	isNew := mesh.verdicts[incarnation] == nil && (subject == nil || subject.Role == ovgatev1.Role_ROLE_GATEWAY)
 	if isNew {
-		mesh.verdicts[incarnation] = &storedVerdict{signed: signed, subject: subject, issuedUnix: verdict.IssuedUnix, isRetirement: verdict.Retired, learnedAt: now, repeatCount: repeatCount, nextBroadcast: now + liveness.PeerInterval}
+		mesh.verdicts[incarnation] = &storedVerdict{signed: signed, subject: subject, issuedUnix: verdict.IssuedUnix, isRetirement: verdict.Retired, wasHeard: mesh.monitor.HasSpoken(incarnation), learnedAt: now, repeatCount: repeatCount, nextBroadcast: now + liveness.PeerInterval}
 		if subject != nil {
 			mesh.removeLocked(subject)
 		}
@@ -143,13 +151,11 @@ func (mesh *Mesh) broadcastVerdict(signed *ovgatev1.Signed) {
 	}
 }
 
-// sendVerdict reports whether a verdict on subject is known.
-func (mesh *Mesh) sendVerdict(peer *Peer, subject model.IncarnationID) bool {
-	signed := mesh.GetVerdict(subject)
-	if signed != nil {
+// sendVerdict sends nothing unless a verdict on subject is known.
+func (mesh *Mesh) sendVerdict(peer *Peer, subject model.IncarnationID) {
+	if signed := mesh.GetVerdict(subject); signed != nil {
 		mesh.Send(peer, newVerdictMessage(signed))
 	}
-	return signed != nil
 }
 
 // notifyDeadSender tells a dead incarnation its verdict, and reports whether it is dead.

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
 
@@ -51,6 +53,10 @@ func (state *tenant) isLimited() bool {
 	return state.record.MaxSessions > 0 || state.record.MaxMbit > 0
 }
 
+func (state *tenant) hasDemand() bool {
+	return max(state.uploadDemand, state.downloadDemand) > minDemand
+}
+
 // NewTable returns a Table without tenants.
 func NewTable() *Table {
 	return &Table{tenants: map[string]*tenant{}, suspended: map[string]*tenant{}, paced: map[string]*tenant{}}
@@ -73,8 +79,14 @@ func (table *Table) ApplyRecord(record *ovgatev1.TenantRecord) {
 	if record.Deleted {
 		record = &ovgatev1.TenantRecord{Name: record.Name, Id: previous.Id, Deleted: true}
 	} else if previous.Id != "" && previous.Id != record.Id {
-		table.usage.retired = append(table.usage.retired, &tenant{record: previous, account: state.account})
-		state.account = &Account{}
+		retired := state.account
+		if previous.Deleted || state.sessionCount == 0 {
+			state.account = &Account{}
+		} else {
+			// A restore has lost the tenant, and its sessions continue with the one that replaces it.
+			retired = state.account.takeCounts()
+		}
+		table.usage.retired = append(table.usage.retired, &tenant{record: previous, account: retired})
 	}
 	state.record = record
 	state.account.Upload.setLimit(int64(record.MaxMbit) * bytesPerMbit)
@@ -85,8 +97,21 @@ func (table *Table) ApplyRecord(record *ovgatev1.TenantRecord) {
 	if delete(table.paced, record.Name); record.MaxMbit > 0 {
 		table.paced[record.Name] = state
 	}
-	if state.sessionCount > 0 && (wasLimited || state.isLimited()) {
+	if state.sessionCount > 0 && (wasLimited || state.isLimited()) || state.hasDemand() {
 		table.markChangedLocked(state, nil)
+	}
+	if record.MaxMbit == 0 {
+		state.uploadDemand, state.downloadDemand = minDemand, minDemand
+	}
+}
+
+// MarkReplaced precedes the ApplyRecord of successor, if the sessions of an earlier tenant with its name are revoked. A snapshot has no record of a deletion.
+func (table *Table) MarkReplaced(successor *ovgatev1.TenantRecord) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if state := table.tenants[successor.Name]; state != nil && state.record.Id != successor.Id {
+		state.record = proto.CloneOf(state.record)
+		state.record.Deleted = true
 	}
 }
 
@@ -145,7 +170,9 @@ func (table *Table) ReleaseSession(name string) {
 }
 
 func (table *Table) countSessionsLocked(state *tenant, delta int) {
-	state.sessionCount += delta
+	if state.sessionCount += delta; state.sessionCount == 0 && state.record.MaxMbit > 0 {
+		state.uploadDemand, state.downloadDemand = state.account.Upload.getDebtDemand(0), state.account.Download.getDebtDemand(0)
+	}
 	if state.isLimited() {
 		table.markChangedLocked(state, nil)
 	}
