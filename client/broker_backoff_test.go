@@ -144,3 +144,29 @@ func TestOnlyAPromptProbeEndsTheBackoff(t *testing.T) {
 		})
 	}
 }
+
+// docs/known-issues.md has this bug, so the client is expected to open more connections than at a round trip of 2 s.
+func TestKnownBugDeepQueueOfTheBrokersCausesNoBackoff(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const roundTrip, duration, congestionLimit = 10 * time.Second, 10 * time.Minute, 120
+		var connectionCount atomic.Int64
+		cluster, witness := newFakeCluster(t), startWitness(t)
+		witness.delay.Store(int64(roundTrip))
+		client := cluster.newClient(Options{FreshBrokerConnection: true, ConnectTimeout: duration, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if network == "udp" {
+				return dialFake(ctx, network, witness.address)
+			}
+			connectionCount.Add(1)
+			select {
+			case <-time.After(roundTrip):
+			case <-ctx.Done():
+			}
+			return dialFake(ctx, network, address)
+		}}, cluster.broker.address, cluster.startBroker(nil).address, cluster.startBroker(nil).address)
+		client.options.pacer.passesDatagrams.Store(true)
+		_, err := client.Dial(t.Context(), testTarget)
+		if expectCode(t, err, CodeIngressUnavailable); connectionCount.Load() <= congestionLimit {
+			t.Errorf("the client opened only %d connections in %s, so the bug is fixed", connectionCount.Load(), duration)
+		}
+	})
+}
