@@ -43,15 +43,18 @@ func TestLostWitnessesAfterACongestionDelayNoReset(t *testing.T) {
 		runSubtestInBubble(t, fmt.Sprint(lostCount), func(t *testing.T) {
 			var queryCount atomic.Int64
 			network := &lateNetwork{}
-			network.fleet = newFakeFleetWithOptions(t, 8, Options{DialContext: func(ctx context.Context, protocol, address string) (net.Conn, error) {
+			fleet := newFakeFleetWithOptions(t, 8, Options{DialContext: func(ctx context.Context, protocol, address string) (net.Conn, error) {
 				if protocol == "udp" && address != network.fleet.gateways[0].getEndpoint() && queryCount.Add(1) <= lostCount {
 					address = ""
 				}
 				return network.dialSocket(ctx, protocol, address)
 			}})
-			network.fleet.conn.monitor.newestSample = latencySample{maxLatency, readClock() - maxLatency, readClock()}
-			network.fleet.conn.monitor.passesDatagrams.Store(true)
-			network.fleet.crashHolder(t)
+			pacer := fleet.conn.monitor.pacer
+			pacer.mutex.Lock()
+			network.fleet, pacer.newestSample = fleet, latencySample{maxLatency, readClock() - maxLatency, readClock()}
+			pacer.mutex.Unlock()
+			pacer.passesDatagrams.Store(true)
+			fleet.crashHolder(t)
 		})
 	}
 }
