@@ -34,8 +34,13 @@ const (
 func (g *gate) applyTenant(record *ovgatev1.TenantRecord) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if revocation := g.revocations.applied[sessionSelector{kind: selectTenant, name: record.Name}]; revocation != nil && revocation.hasSelected {
-		g.tenants.MarkReplaced(record)
+	if revocation := g.revocations.applied[sessionSelector{kind: selectTenant, name: record.Name}]; revocation != nil {
+		for session := range g.revocations.revokedSessions {
+			if session.tenant == record.Name && session.principal.GetAuthorizedUnixUs() < revocation.revokedUnixUs {
+				g.tenants.MarkReplaced(record)
+				break
+			}
+		}
 	}
 	g.tenants.ApplyRecord(record)
 }

@@ -61,15 +61,18 @@ func (file *usageFile) replaceBatches(batches []*ovgatev1.UsageBatch, isFinal bo
 	}
 }
 
-// saveOverdueBatches keeps the results of listBatches in the file while the first one is overdue, until ctx ends.
+// saveOverdueBatches keeps the results of listBatches in the file from when the first one is overdue until the store has
+// the last one, which has the outage's counts. It returns when ctx ends.
 func (file *usageFile) saveOverdueBatches(ctx context.Context, listBatches func() []*ovgatev1.UsageBatch) {
-	var sequence uint64
+	var sequence, lastOverdueSequence uint64
 	for since := time.Now(); wait.Sleep(ctx, usageSaveInterval); {
 		batches := listBatches()
 		if batches[0].Sequence != sequence || len(batches[0].Rows) == 0 {
 			sequence, since = batches[0].Sequence, time.Now()
 		}
-		if time.Since(since) < overdueUsageAge {
+		if time.Since(since) >= overdueUsageAge {
+			lastOverdueSequence = batches[len(batches)-1].Sequence
+		} else if sequence > lastOverdueSequence || len(batches[0].Rows) == 0 {
 			batches = nil
 		}
 		file.replaceBatches(batches, false)

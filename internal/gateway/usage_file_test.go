@@ -46,8 +46,11 @@ func TestUsageIsSavedOnlyWhileItIsOverdue(t *testing.T) {
 		account.AddUsage(0, 100, 0)
 		expectSavedBytes("later in it", usageSaveInterval, 111)
 		table.CollectUsage(&ovgatev1.CollectUsageRequest{Seals: true, StoredSequence: 5})
-		expectSavedBytes("after it", usageSaveInterval, 0)
+		expectSavedBytes("after a collection that is not confirmed", usageSaveInterval, 110)
+		account.AddUsage(0, 1000, 0)
+		table.CollectUsage(&ovgatev1.CollectUsageRequest{Seals: true, StoredSequence: 6})
+		expectSavedBytes("after its confirmation", usageSaveInterval, 0)
 		file.replaceBatches(listBatches(), true)
-		expectSavedBytes("after the incarnation's end", usageSaveInterval, 110)
+		expectSavedBytes("after the incarnation's end", usageSaveInterval, 1000)
 	})
 }

@@ -23,13 +23,15 @@ const (
 
 // TenantRecord is what gateways need of a Tenant. It replaces any earlier record with the same name.
 type TenantRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	MaxSessions   uint32                 `protobuf:"varint,3,opt,name=max_sessions,json=maxSessions,proto3" json:"max_sessions,omitempty"`
-	MaxMbit       uint32                 `protobuf:"varint,4,opt,name=max_mbit,json=maxMbit,proto3" json:"max_mbit,omitempty"`
-	Suspended     bool                   `protobuf:"varint,5,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	Deleted       bool                   `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id          string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	MaxSessions uint32                 `protobuf:"varint,3,opt,name=max_sessions,json=maxSessions,proto3" json:"max_sessions,omitempty"`
+	MaxMbit     uint32                 `protobuf:"varint,4,opt,name=max_mbit,json=maxMbit,proto3" json:"max_mbit,omitempty"`
+	Suspended   bool                   `protobuf:"varint,5,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	Deleted     bool                   `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// That of the Tenant.
+	CreatedUnixUs int64 `protobuf:"varint,520,opt,name=created_unix_us,json=createdUnixUs,proto3" json:"created_unix_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +106,13 @@ func (x *TenantRecord) GetDeleted() bool {
 		return x.Deleted
 	}
 	return false
+}
+
+func (x *TenantRecord) GetCreatedUnixUs() int64 {
+	if x != nil {
+		return x.CreatedUnixUs
+	}
+	return 0
 }
 
 // ShareLimitsRequest gives a control node a gateway's use of the tenants' limits. A gateway has one call
@@ -735,14 +744,15 @@ var File_ovgate_v1_tenancy_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_tenancy_proto_rawDesc = "" +
 	"\n" +
-	"\x17ovgate/v1/tenancy.proto\x12\tovgate.v1\"\xa8\x01\n" +
+	"\x17ovgate/v1/tenancy.proto\x12\tovgate.v1\"\xd1\x01\n" +
 	"\fTenantRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12!\n" +
 	"\fmax_sessions\x18\x03 \x01(\rR\vmaxSessions\x12\x19\n" +
 	"\bmax_mbit\x18\x04 \x01(\rR\amaxMbit\x12\x1c\n" +
 	"\tsuspended\x18\x05 \x01(\bR\tsuspended\x12\x18\n" +
-	"\adeleted\x18\x06 \x01(\bR\adeleted\"\xa0\x01\n" +
+	"\adeleted\x18\x06 \x01(\bR\adeleted\x12'\n" +
+	"\x0fcreated_unix_us\x18\x88\x04 \x01(\x03R\rcreatedUnixUs\"\xa0\x01\n" +
 	"\x12ShareLimitsRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +

@@ -37,6 +37,7 @@ func newFeedRecord(entry Entry) *ovgatev1.FeedRecord {
 	case *ovgatev1.Record_Tenant:
 		tenant := &ovgatev1.TenantRecord{
 			Name: body.Tenant.Name, Id: getTenantID(body.Tenant), MaxSessions: body.Tenant.MaxSessions, MaxMbit: body.Tenant.MaxMbit, Suspended: body.Tenant.Suspended,
+			CreatedUnixUs: body.Tenant.CreatedUnixUs,
 		}
 		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Tenant{Tenant: tenant}}
 	case *ovgatev1.Record_Overlay:

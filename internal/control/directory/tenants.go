@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -27,7 +28,8 @@ func (transaction *Transaction) CreateTenant(name string) error {
 	}
 	var id [tenantIDSize]byte
 	rand.Read(id[:])
-	transaction.setRecord(tenantKey+name, &ovgatev1.Record{Body: &ovgatev1.Record_Tenant{Tenant: &ovgatev1.Tenant{Name: name, Id: hex.EncodeToString(id[:])}}})
+	tenant := &ovgatev1.Tenant{Name: name, Id: hex.EncodeToString(id[:]), CreatedUnixUs: time.Now().UnixMicro()}
+	transaction.setRecord(tenantKey+name, &ovgatev1.Record{Body: &ovgatev1.Record_Tenant{Tenant: tenant}})
 	return nil
 }
 

@@ -79,14 +79,18 @@ func (table *Table) ApplyRecord(record *ovgatev1.TenantRecord) {
 	if record.Deleted {
 		record = &ovgatev1.TenantRecord{Name: record.Name, Id: previous.Id, Deleted: true}
 	} else if previous.Id != "" && previous.Id != record.Id {
-		retired := state.account
-		if previous.Deleted || state.sessionCount == 0 {
+		retired := retiredAccount{tenant: &tenant{record: previous, account: state.account}}
+		switch {
+		case state.sessionCount == 0:
 			state.account = &Account{}
-		} else {
+		case previous.Deleted || record.CreatedUnixUs <= previous.CreatedUnixUs:
+			// The sessions are ending, or a restore has revived an earlier tenant. They still count for their own.
+			state.account, retired.successor = &Account{}, state
+		default:
 			// A restore has lost the tenant, and its sessions continue with the one that replaces it.
-			retired = state.account.takeCounts()
+			retired.account = state.account.takeCounts()
 		}
-		table.usage.retired = append(table.usage.retired, &tenant{record: previous, account: retired})
+		table.usage.retired = append(table.usage.retired, retired)
 	}
 	state.record = record
 	state.account.Upload.setLimit(int64(record.MaxMbit) * bytesPerMbit)

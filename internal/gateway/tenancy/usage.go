@@ -13,8 +13,14 @@ type usageLog struct {
 	// sequence is that of the last sealed batch. sealed is nil once the store has that.
 	sequence uint64
 	sealed   *ovgatev1.UsageBatch
-	// retired has the accounts of the deleted tenants whose names have been used again since the last batch.
-	retired []*tenant
+	// retired has the accounts of the tenants whose names another one has taken.
+	retired []retiredAccount
+}
+
+// retiredAccount lasts until the next batch, and while successor, which may be nil, has sessions. Some of those may use the account.
+type retiredAccount struct {
+	*tenant
+	successor *tenant
 }
 
 // CountSession counts a session that a guest has accepted.
@@ -47,7 +53,9 @@ func (table *Table) CollectUsage(request *ovgatev1.CollectUsageRequest) (batches
 		if batch := table.readCountsLocked(request.Incarnation, func(counter *atomic.Uint64) uint64 { return counter.Swap(0) }); len(batch.Rows) > 0 {
 			log.sequence, log.sealed = batch.Sequence, batch
 		}
-		log.retired = nil
+		log.retired = slices.DeleteFunc(log.retired, func(retired retiredAccount) bool {
+			return retired.successor == nil || retired.successor.sessionCount == 0
+		})
 		maps.DeleteFunc(table.tenants, func(_ string, state *tenant) bool {
 			return state.record.Deleted && state.sessionCount+len(state.waiters) == 0
 		})
@@ -69,7 +77,11 @@ func (table *Table) CollectUsage(request *ovgatev1.CollectUsageRequest) (batches
 // readCountsLocked returns the batch that follows the last sealed one.
 func (table *Table) readCountsLocked(incarnation uint64, read func(*atomic.Uint64) uint64) *ovgatev1.UsageBatch {
 	batch := &ovgatev1.UsageBatch{Incarnation: incarnation, Sequence: table.usage.sequence + 1}
-	for _, state := range slices.AppendSeq(slices.Clone(table.usage.retired), maps.Values(table.tenants)) {
+	states := slices.Collect(maps.Values(table.tenants))
+	for _, retired := range table.usage.retired {
+		states = append(states, retired.tenant)
+	}
+	for _, state := range states {
 		account := state.account
 		sessionCount, sessionMs, toGuests, toClients := read(&account.sessionCount), read(&account.sessionMs), read(&account.bytesToGuests), read(&account.bytesToClients)
 		if sessionCount|sessionMs|toGuests|toClients != 0 {
