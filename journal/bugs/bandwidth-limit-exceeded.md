@@ -20,6 +20,8 @@
 
 Keeping the last sampled demand was rejected on paper: it is 1 after any wait, and would give the next gateway 1/256 until its next sample.
 
-**Cost.** With answers after 1 to 10 ms, the model's 15 loads get 0.70 to 1.06 of the limit, and after 30 ms 0.68 to 1.16. A gateway that becomes busy beside a saturated one has 1/256 of the limit until its next sample, which short sessions meet often. On a machine with a load average of over 100, the two scripts got 6.8 of 10 and 0.68 of 1 Mbit/s, before the return to the last share was added.
+**Cost.** With answers after 1 to 10 ms, the model's 15 loads get 0.70 to 1.06 of the limit, and after 30 ms 0.68 to 1.16. A gateway that becomes busy beside a saturated one has 1/256 of the limit until its next sample, which short sessions meet often. On a busy machine, the two scripts got 7.1 of 10 and 0.68 of 1 Mbit/s, and the first got 8.7 through one gateway, where it had 10.0. In the independent test of this fix, a new session of a tenant at its limit waited up to 4 s for its first echo, instead of 0.4 s.
 
-**Tests.** `tenancy.TestFleetKeepsTheBandwidthLimitForAnySessionSize`, `tenancy.TestRepaymentShareEndsWithTheNextTurn`, `policy.TestBandwidthLimitCoversShortSessions` and `policy.TestBandwidthLimitCoversManyUploads`.
+That test also noted that a gateway of 0.2.0 never withdraws its last demand for a deleted tenant. So a load without sessions expires after 1 s.
+
+**Tests.** `arbiter.TestDemandWithoutSessionsExpires`, `tenancy.TestFleetKeepsTheBandwidthLimitForAnySessionSize`, `tenancy.TestRepaymentShareEndsWithTheNextTurn`, `policy.TestBandwidthLimitCoversShortSessions` and `policy.TestBandwidthLimitCoversManyUploads`.

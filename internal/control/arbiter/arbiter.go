@@ -25,6 +25,8 @@ const (
 	recountInterval  = time.Second
 	// warmupPeriod bounds the wait for the first request of each gateway.
 	warmupPeriod = 3 * time.Second
+	// debtTimeout ends a load without sessions that its gateway does not renew, as one of 0.2.0 after the tenant's deletion.
+	debtTimeout = time.Second
 )
 
 // ErrIncomplete refuses a request with changes to loads that the Arbiter does not have.
@@ -52,6 +54,8 @@ type gatewayLoads struct {
 	heardAt  time.Time
 	// loads has the tenants with sessions, and those whose ended sessions have sent bytes in advance.
 	loads map[string]*ovgatev1.TenantLoad
+	// debtTimes has the time of each of loads that has no session.
+	debtTimes map[string]time.Time
 }
 
 // New returns an Arbiter without loads.
@@ -73,12 +77,18 @@ func (arbiter *Arbiter) ShareLimits(request *ovgatev1.ShareLimitsRequest, now ti
 	caller := arbiter.gateways[incarnation]
 	switch {
 	case request.IsComplete && (caller == nil || request.Sequence > caller.sequence):
-		caller = &gatewayLoads{loads: map[string]*ovgatev1.TenantLoad{}}
+		caller = &gatewayLoads{loads: map[string]*ovgatev1.TenantLoad{}, debtTimes: map[string]time.Time{}}
 		arbiter.gateways[incarnation] = caller
 	case caller == nil || request.Sequence != caller.sequence+1:
 		return nil, ErrIncomplete
 	}
 	caller.sequence, caller.heardAt = request.Sequence, now
+	for tenant, reportedAt := range caller.debtTimes {
+		if now.Sub(reportedAt) > debtTimeout {
+			delete(caller.loads, tenant)
+			delete(caller.debtTimes, tenant)
+		}
+	}
 	arbiter.isReady = arbiter.isReady || now.Sub(arbiter.firstRequestAt) >= warmupPeriod || arbiter.hasAllGateways()
 
 	var others []*gatewayLoads
@@ -90,9 +100,13 @@ func (arbiter *Arbiter) ShareLimits(request *ovgatev1.ShareLimitsRequest, now ti
 	response := &ovgatev1.ShareLimitsResponse{IsReady: arbiter.isReady, SilentGatewayCount: arbiter.countSilentGateways(now)}
 	for _, load := range request.Loads {
 		share := computeShare(load, others)
-		if load.SessionCount += share.GrantedCount; load.SessionCount > 0 || max(load.UploadDemand, load.DownloadDemand) > model.MinBandwidthDemand {
+		delete(caller.debtTimes, load.Tenant)
+		switch load.SessionCount += share.GrantedCount; {
+		case load.SessionCount > 0:
 			caller.loads[load.Tenant] = load
-		} else {
+		case max(load.UploadDemand, load.DownloadDemand) > model.MinBandwidthDemand:
+			caller.loads[load.Tenant], caller.debtTimes[load.Tenant] = load, now
+		default:
 			delete(caller.loads, load.Tenant)
 		}
 		response.Shares = append(response.Shares, share)

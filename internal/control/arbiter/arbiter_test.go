@@ -86,3 +86,27 @@ func TestFairSharesAddUpAndCoverSmallDemands(t *testing.T) {
 		}
 	}
 }
+
+func TestDemandWithoutSessionsExpires(t *testing.T) {
+	arbiter := New(func(model.IncarnationID) bool { return false }, func() ([]model.IncarnationID, bool) { return nil, true })
+	startTime, sequences := time.Now(), map[uint64]uint64{}
+	sendLoads := func(incarnation uint64, elapsed time.Duration, loads ...*ovgatev1.TenantLoad) []*ovgatev1.TenantShare {
+		sequences[incarnation]++
+		request := &ovgatev1.ShareLimitsRequest{Incarnation: incarnation, Sequence: sequences[incarnation], IsComplete: sequences[incarnation] == 1, Loads: loads}
+		response, err := arbiter.ShareLimits(request, startTime.Add(elapsed))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return response.Shares
+	}
+	sendLoads(1, 0, &ovgatev1.TenantLoad{Tenant: "a", UploadDemand: 1}, &ovgatev1.TenantLoad{Tenant: "b", UploadDemand: 1})
+	sendLoads(1, 0, &ovgatev1.TenantLoad{Tenant: "b", UploadDemand: 1, SessionCount: 1})
+	for index, expected := range []float64{0.5, 1} {
+		elapsed := time.Duration(index+1) * debtTimeout
+		sendLoads(1, elapsed)
+		shares := sendLoads(2, elapsed, &ovgatev1.TenantLoad{Tenant: "a", UploadDemand: 1, SessionCount: 1}, &ovgatev1.TenantLoad{Tenant: "b", UploadDemand: 1, SessionCount: 1})
+		if shares[0].UploadShare != expected || shares[1].OtherSessionCount != 1 {
+			t.Errorf("after %s the shares are %v, expected %v for tenant a, and another session of tenant b", elapsed, shares, expected)
+		}
+	}
+}
