@@ -20,6 +20,8 @@ The echo that a guest must reach is the newest that it has sent, but no newer th
 
 A copy's first data can precede any new echo. So the strict check also expects the ACK for that data, and compares SND.NXT. A true successor fails those only if it has left within a round trip of that data, or under a window that has shrunk. That is rare before an operator's placement, and plain use in quick migrations under loss. So a missed pause gets the lenient check, which has only the two proofs. If the guest returns to a host on which a QEMU migration has left a copy, that ACK is expected too.
 
+At first every placement got the strict check, and one bare ACK failed the lenient one. The independent test of this fix then reset up to 8 of 18 sessions with a placement directly after a resume, and 1 of 18 with one on a path that reorders. So a placement on a host where the guest was heard in the last second gets the lenient check, and that decides only after four probes without a good answer. Its evidence cannot be erased meanwhile, unlike SND.NXT.
+
 Segments from a host other than the VM's get the lenient test at all times. That protects a gateway without a history, such as a transferred session's.
 
 ## Options
@@ -45,4 +47,4 @@ Let the discarded copy send n bytes with the echo that the earlier copy has too,
 
 ## What remains
 
-A transfer's snapshot has no location, so a successor does not check a placement that falls between the freeze and the adoption. A restore within one process, such as `loadvm`, is no move. A stateful firewall in the earlier copy can drop every probe, and the session then ends at the host timeout.
+A transfer's snapshot has no location, so a successor does not check a placement that falls between the freeze and the adoption. A restore within one process, such as `loadvm`, is no move, and splices a stream in the tester's script. Only SND.NXT shows that script's loss, so every pause would have to end with the strict check, whose false resets would then follow a plain `stop` and `cont`. That was not built. A stateful firewall in the earlier copy can drop every probe, and the session then ends at the host timeout.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
@@ -16,6 +17,9 @@ import (
 // guest's TCP state has gone back, and it sends other bytes under sequence numbers that the gateway has used. So a connection
 // that has advanced on the destination takes no segment of the source until the VM is there again, and ends if that is a rollback.
 // The source states a rollback that it knows of. After any move that no pause has announced, the guest's own TCP state decides.
+
+// minRestoreDuration is the silence below which a placement on a guest's own host is hardly for a new process.
+const minRestoreDuration = time.Second
 
 // guestRun is a guest as it runs on one host at one epoch.
 type guestRun struct {
@@ -34,18 +38,22 @@ func (run guestRun) isForkOf(earlier guestRun) bool {
 }
 
 // checkLineages precedes recordDeparture. It makes the guest show that it continues each connection, unless the locations do.
-func (r *route) checkLineages(next model.Location) {
+func (r *route) checkLineages(next model.Location, now time.Duration) {
 	isPlacement, owner := next.Generation != r.location.Generation, next.GetOwner()
 	isAnnounced := owner == "" || owner == r.location.GetOwner() || owner == r.location.Host.Name
 	if next.State == model.StateDeleted || isAnnounced && !isPlacement {
 		return
 	}
+	isHeardThere := next.Host.Endpoint == r.location.Host.Endpoint && now-r.heardAt < minRestoreDuration
 	for _, leg := range slices.Clone(r.legs) {
 		host, progress := next.Host.Endpoint, leg.lastProgress
 		switch {
 		case !leg.isRelaying():
 		case isPlacement && !leg.conn.HasTimestamps() && leg.isAheadOf(host):
 			leg.failRolledBackSession()
+		case isPlacement && (isHeardThere || progress.host == host && host != r.location.Host.Endpoint):
+			// Usually that guest still runs, with segments and ACKs in transit.
+			leg.conn.CheckLineage(ovgatev1.LineageCheck_LINEAGE_CHECK_LENIENT)
 		case isPlacement:
 			leg.conn.CheckLineage(ovgatev1.LineageCheck_LINEAGE_CHECK_STRICT)
 		case !progress.host.IsValid() || progress.host == host || leg.admittedEpoch >= next.Epoch:

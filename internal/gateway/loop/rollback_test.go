@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"testing"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
@@ -207,7 +208,14 @@ func TestUnannouncedMoveEndsOnlyASessionWhoseGuestIsBehind(t *testing.T) {
 				if test.isOnSource {
 					location.Host = guest.source
 				}
+				guest.now, guest.config.HostTimeout = guest.now+minRestoreDuration, time.Hour
 				guest.moveRoute(guest.leg.route, location)
+				// A lenient check decides after some probes.
+				for range 5 {
+					guest.now += time.Second
+					guest.stack.RunTimers()
+					guest.leg.conn.Transmit(tcp.Allowance{DataSize: 100})
+				}
 				if location.Host != guest.destination && guest.sendAck(guest.destination, 1001, len("upload")) {
 					t.Error("the previous copy has answered the check")
 				}
@@ -253,5 +261,14 @@ func TestRollbackEndsASessionThatHasAdvancedOnlyBeforeTheAnnouncement(t *testing
 				t.Error("the session continues, expected a reset")
 			}
 		})
+	}
+}
+
+func TestPlacementOfARunningGuestToleratesALateAck(t *testing.T) {
+	guest := startAdvancedGuest(t)
+	guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Generation: 1, Epoch: 1002, State: model.StateRunning, Host: guest.destination})
+	guest.sendAck(guest.destination, 1001, 0)
+	if guest.sendAck(guest.destination, 1002, len("upload")); !guest.leg.isRelaying() || guest.leg.conn.IsCheckingLineage() {
+		t.Error("the session has ended or still waits, expected it to continue")
 	}
 }

@@ -75,7 +75,7 @@ func (c *Conn) HasTimestamps() bool { return c.timestamps.isEnabled }
 func (c *Conn) CheckLineage(check ovgatev1.LineageCheck, now time.Duration) {
 	if c.state == stateSynchronized && !c.send.isUnconfirmed {
 		c.Pause(now)
-		c.lineage.check, c.preloadEnd = max(c.lineage.check, check), 0
+		c.lineage.check, c.lineage.attemptCount, c.preloadEnd = max(c.lineage.check, check), 0, 0
 	}
 }
 
@@ -126,7 +126,9 @@ func (c *Conn) passesLineageCheck(in *incoming, now time.Duration) bool {
 		next -= WindowUnit // Linux lowers a bare ACK's sequence number to the window's edge, which the scale rounds down.
 	}
 	// Only a bare ACK shows SND.NXT, or one less in a probe. Data may also be an agent's copy of an old segment.
-	l.isRolledBack = end == in.sequence && (isBehind || isStrict && end.LessThan(next-1))
+	// A lenient check also allows for a late ACK: its evidence lasts, and a true successor would have answered a probe meanwhile.
+	mayBeLate := l.check == ovgatev1.LineageCheck_LINEAGE_CHECK_LENIENT && l.attemptCount <= farProbeAttempt
+	l.isRolledBack = end == in.sequence && !mayBeLate && (isBehind || isStrict && end.LessThan(next-1))
 	return !isBehind && (!isStrict || next.LessThanEq(end))
 }
 

@@ -96,6 +96,13 @@ func TestLineageCheckRefusesOnlyAnEarlierCopy(t *testing.T) {
 				s.CheckLineage(check, s.now)
 				s.moveConnection()
 				s.Resume(s.now)
+				if guest.sendData(s, 0); check == lenientCheck && s.IsRolledBack() {
+					t.Errorf("%s: one ACK, which may be late, has failed the lenient check", name)
+				}
+				for s.Flush(s.now); s.IsCheckingLineage() && s.lineage.attemptCount <= farProbeAttempt; s.Flush(s.now) {
+					s.now = s.GetDeadline()
+					s.RunTimers(s.now)
+				}
 				guest.sendData(s, 0)
 				if isExpected := isEarlier && check >= test.firstFailedCheck; s.IsRolledBack() != isExpected || s.isPaused != isExpected {
 					t.Errorf("%s, %s, isEarlier %t: IsRolledBack is %t and isPaused %t, expected %t", name, check, isEarlier, s.IsRolledBack(), s.isPaused, isExpected)

@@ -27,7 +27,7 @@ func TestSnapshotCoversEveryField(t *testing.T) {
 	const rebuilt = `owner endpoints isPaused isLastSegmentCurrent isSocketClosed preloadEnd socketCheck repair timestamps.validUntil probeAnswerDeadline gvisor lastDuplicate
 		guestPackets.duplicateAt guestPackets.timestampAt guestPackets.timestampStep guestPackets.timestamp guestPackets.identification guestPackets.segmentCount
 		send.mss send.congestionWindow send.slowStartThreshold send.avoidanceCredit send.isCongestionLimited send.scoreboard
-		send.timer send.timerAt send.backoff send.isProbeDue send.probeCount send.isResuming
+		send.timer send.timerAt send.backoff send.isProbeDue send.probeCount send.isResuming send.newDataLimit
 		receive.isGuestBacklogged receive.isAckDue receive.isSACKDue receive.isRepeatDue receive.isInteractive receive.unackedSegmentCount
 		receive.repeatsLeft receive.repeatShift receive.timerAt receive.nextChallenge receive.fragmentEnd lineage.isRolledBack lineage.isProbeDue lineage.attemptCount lineage.probeAt`
 	testenv.RequireListedFields(t, reflect.TypeFor[Conn](), exported, constant, rebuilt)
