@@ -45,6 +45,8 @@ None of these was built.
 
 Let the discarded copy send n bytes with the echo that the earlier copy has too, and then nothing. Let the earlier copy write n other bytes. Its packets then have the numbers and the echo of a true successor that has missed one ACK and retransmits. Only the payload differs. Without timestamps, the same holds for any amount of output, so the history's rule stays for those guests.
 
+The converse holds too. A guest that leaves without an offer before the ACK for its first data arrives has the state of a copy from before that data, and the strict check resets it. At a round trip of 20 ms, such a move directly after a resume reset 12 of 18 sessions, and none with 0.1 s in between.
+
 ## What remains
 
-A transfer's snapshot has no location, so a successor does not check a placement that falls between the freeze and the adoption. A restore within one process, such as `loadvm`, is no move, and splices a stream in the tester's script. Only SND.NXT shows that script's loss, so every pause would have to end with the strict check, whose false resets would then follow a plain `stop` and `cont`. That was not built. A stateful firewall in the earlier copy can drop every probe, and the session then ends at the host timeout.
+A state file that is restored and attached on the VM's own host changes no location, and looks like an agent's restart. Only the agent knows that the process is new, and no location has a field for that yet. A transfer's snapshot has no location, so a successor does not check a placement that falls between the freeze and the adoption. A restore within one process, such as `loadvm`, is no move, and splices a stream in the tester's script. Only SND.NXT shows that script's loss, so every pause would have to end with the strict check, whose false resets would then follow a plain `stop` and `cont`. That was not built. A stateful firewall in the earlier copy can drop every probe, and the session then ends at the host timeout.
