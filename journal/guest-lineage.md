@@ -18,7 +18,9 @@ So after a move that no pause has announced, the connection stays paused, and se
 
 The echo that a guest must reach is the newest that it has sent, but no newer than the arrival of its last data. Without that bound, a keepalive answer of the discarded copy would cost an idle session.
 
-A copy's first data can precede any new echo. So the strict check also expects the ACK for that data, and compares SND.NXT. A true successor fails those only if it has left within a round trip of that data, or under a window that has shrunk. That is rare before an operator's placement, and plain use in quick migrations under loss. So a missed pause gets the lenient check, which has only the two proofs. If the guest returns to a host on which a QEMU migration has left a copy, that ACK is expected too.
+A copy's first data can precede any new echo. So the connection keeps the time of the resume before that data, and a checksum of up to 512 of its bytes. A guest whose echo is older than that resume has had no ACK for them, so a true successor retransmits them, and the check waits for that. This applies to a placement, and to a return to a host on which a QEMU migration may have left a copy. A placement also compares SND.NXT, which a true successor fails only under a window that has shrunk. That is rare before an operator's placement, and plain use in quick migrations under loss. Any other missed pause gets the lenient check, which has only the two proofs.
+
+A first version reset a guest that merely lacked the ACK for its first data. The independent test showed that without any rollback: 3 of 3 downloads of a guest that returned from a half-cut host, and 1 of 80 sessions whose first write on a host met a migration without an offer. The checksum was the tester's proposal.
 
 At first every placement got the strict check, and one bare ACK failed the lenient one. The independent test of this fix then reset up to 8 of 18 sessions with a placement directly after a resume, and 1 of 18 with one on a path that reorders. So a placement on a host where the guest was heard in the last second gets the lenient check, and that decides only after four probes without a good answer. Its evidence cannot be erased meanwhile, unlike SND.NXT.
 
@@ -39,14 +41,12 @@ None of these was built.
 
 ## Cost
 
-32 bytes for each connection, two comparisons for each segment, and one field in a transfer's snapshot, which 0.2.0 ignores. After a placement or a missed pause, a connection on which the guest is silent waits one round trip longer.
+48 bytes for each connection, two comparisons for each segment, and one field in a transfer's snapshot, which 0.2.0 ignores. After a placement or a missed pause, a connection on which the guest is silent waits one round trip longer.
 
 ## What cannot be decided
 
 Let the discarded copy send n bytes with the echo that the earlier copy has too, and then nothing. Let the earlier copy write n other bytes. Its packets then have the numbers and the echo of a true successor that has missed one ACK and retransmits. Only the payload differs. Without timestamps, the same holds for any amount of output, so the history's rule stays for those guests.
 
-The converse holds too. A guest that leaves without an offer before the ACK for its first data arrives has the state of a copy from before that data, and the strict check resets it. At a round trip of 20 ms, such a move directly after a resume reset 12 of 18 sessions, and none with 0.1 s in between.
-
 ## What remains
 
-A state file that is restored and attached on the VM's own host changes no location, and looks like an agent's restart. Only the agent knows that the process is new, and no location has a field for that yet. A transfer's snapshot has no location, so a successor does not check a placement that falls between the freeze and the adoption. A restore within one process, such as `loadvm`, is no move, and splices a stream in the tester's script. Only SND.NXT shows that script's loss, so every pause would have to end with the strict check, whose false resets would then follow a plain `stop` and `cont`. That was not built. A stateful firewall in the earlier copy can drop every probe, and the session then ends at the host timeout.
+Four pairs of moves without an offer and without a gap, on a path that reorders, reset 1 of 18 sessions. The probable cause is a window that the repair of the guest's timers had shrunk. A state file that is restored and attached on the VM's own host changes no location, and looks like an agent's restart. Only the agent knows that the process is new, and no location has a field for that yet. A transfer's snapshot has no location, so a successor does not check a placement that falls between the freeze and the adoption. A restore within one process, such as `loadvm`, is no move, and splices a stream in the tester's script. Only SND.NXT shows that script's loss, so every pause would have to end with the strict check, whose false resets would then follow a plain `stop` and `cont`. That was not built. A stateful firewall in the earlier copy can drop every probe, and the session then ends at the host timeout.

@@ -8,4 +8,4 @@
 
 **Fix.** The gateway [asks the guest](../guest-lineage.md) after each placement, and after each move whose pause it has missed. The connection's part of that knowledge moves with a transfer. `GuestExit` is deleted.
 
-**Tests.** `TestLineageCheckRefusesOnlyAnEarlierCopy`, `TestUnannouncedMoveEndsOnlyASessionWhoseGuestIsBehind`, `TestOutdatedSegmentOfAnotherHostIsDropped`, and the step `placement of an earlier copy` of `TestUnusualRuns`.
+**Tests.** `TestGuestWithoutItsFirstAckMustRetransmitTheSameBytes`, `TestLineageCheckRefusesOnlyAnEarlierCopy`, `TestUnannouncedMoveEndsOnlyASessionWhoseGuestIsBehind`, `TestOutdatedSegmentOfAnotherHostIsDropped`, and the step `placement of an earlier copy` of `TestUnusualRuns`.

@@ -102,7 +102,7 @@ const (
 	LineageCheck_LINEAGE_CHECK_UNSPECIFIED LineageCheck = 0
 	// The guest fails only if it is behind what it has shown itself.
 	LineageCheck_LINEAGE_CHECK_LENIENT LineageCheck = 1
-	// It also fails if it lacks the ACK for the previous copy's first data.
+	// If it lacks the ACK for the previous copy's first data, it must also retransmit the same bytes.
 	LineageCheck_LINEAGE_CHECK_FIRST_ACK LineageCheck = 2
 	// It also fails if its sequence number is behind.
 	LineageCheck_LINEAGE_CHECK_STRICT LineageCheck = 3
@@ -1974,8 +1974,12 @@ type LineageSnapshot struct {
 	ExpectedEcho  uint32                 `protobuf:"fixed32,3,opt,name=expected_echo,json=expectedEcho,proto3" json:"expected_echo,omitempty"`
 	IsCopyNew     bool                   `protobuf:"varint,4,opt,name=is_copy_new,json=isCopyNew,proto3" json:"is_copy_new,omitempty"`
 	Check         LineageCheck           `protobuf:"varint,5,opt,name=check,proto3,enum=ovgate.v1.LineageCheck" json:"check,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The CRC-32 of the first bytes of the guest's last copy.
+	SampleStart    uint32 `protobuf:"fixed32,6,opt,name=sample_start,json=sampleStart,proto3" json:"sample_start,omitempty"`
+	SampleSize     uint32 `protobuf:"varint,7,opt,name=sample_size,json=sampleSize,proto3" json:"sample_size,omitempty"`
+	SampleChecksum uint32 `protobuf:"fixed32,8,opt,name=sample_checksum,json=sampleChecksum,proto3" json:"sample_checksum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LineageSnapshot) Reset() {
@@ -2041,6 +2045,27 @@ func (x *LineageSnapshot) GetCheck() LineageCheck {
 		return x.Check
 	}
 	return LineageCheck_LINEAGE_CHECK_UNSPECIFIED
+}
+
+func (x *LineageSnapshot) GetSampleStart() uint32 {
+	if x != nil {
+		return x.SampleStart
+	}
+	return 0
+}
+
+func (x *LineageSnapshot) GetSampleSize() uint32 {
+	if x != nil {
+		return x.SampleSize
+	}
+	return 0
+}
+
+func (x *LineageSnapshot) GetSampleChecksum() uint32 {
+	if x != nil {
+		return x.SampleChecksum
+	}
+	return 0
 }
 
 // SendSnapshot is the direction of a connection toward the guest.
@@ -2719,14 +2744,18 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\x04send\x18\x0f \x01(\v2\x17.ovgate.v1.SendSnapshotR\x04send\x124\n" +
 	"\areceive\x18\x10 \x01(\v2\x1a.ovgate.v1.ReceiveSnapshotR\areceive\x123\n" +
 	"\x05write\x18\x11 \x01(\v2\x1d.ovgate.v1.GuestWriteSnapshotR\x05write\x124\n" +
-	"\alineage\x18\x1e \x01(\v2\x1a.ovgate.v1.LineageSnapshotR\alineage\"\xcd\x01\n" +
+	"\alineage\x18\x1e \x01(\v2\x1a.ovgate.v1.LineageSnapshotR\alineage\"\xba\x02\n" +
 	"\x0fLineageSnapshot\x12%\n" +
 	"\x0edata_timestamp\x18\x01 \x01(\aR\rdataTimestamp\x12\x1f\n" +
 	"\vproven_echo\x18\x02 \x01(\aR\n" +
 	"provenEcho\x12#\n" +
 	"\rexpected_echo\x18\x03 \x01(\aR\fexpectedEcho\x12\x1e\n" +
 	"\vis_copy_new\x18\x04 \x01(\bR\tisCopyNew\x12-\n" +
-	"\x05check\x18\x05 \x01(\x0e2\x17.ovgate.v1.LineageCheckR\x05check\"\xad\x05\n" +
+	"\x05check\x18\x05 \x01(\x0e2\x17.ovgate.v1.LineageCheckR\x05check\x12!\n" +
+	"\fsample_start\x18\x06 \x01(\aR\vsampleStart\x12\x1f\n" +
+	"\vsample_size\x18\a \x01(\rR\n" +
+	"sampleSize\x12'\n" +
+	"\x0fsample_checksum\x18\b \x01(\aR\x0esampleChecksum\"\xad\x05\n" +
 	"\fSendSnapshot\x12&\n" +
 	"\x0eunacknowledged\x18\x01 \x01(\aR\x0eunacknowledged\x12)\n" +
 	"\x10outstanding_size\x18\x02 \x01(\rR\x0foutstandingSize\x12\x12\n" +

@@ -134,7 +134,7 @@ func (c *Conn) Resume(now time.Duration) {
 		c.startLineageProbes(now)
 		return
 	}
-	c.isPaused = false
+	c.isPaused, c.lineage.resumeTimestamp = false, c.timestamps.read(now)
 	c.write.baseDelay += now - c.pausedAt
 	isPreloaded := now < c.preloadEnd && len(c.send.flights) > 0
 	if isPreloaded {

@@ -1,6 +1,7 @@
 package tcp
 
 import (
+	"hash/crc32"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -20,7 +21,16 @@ const (
 	farProbeDistance = 1 << 30
 	// maxEchoLead is the number of milliseconds by which an echo of a previous gateway's clock may be ahead of this one.
 	maxEchoLead = 1 << 20
+	// maxSampleSize is below any MSS, so that one retransmitted segment covers a dataSample.
+	maxSampleSize = 512
 )
+
+// dataSample describes the first bytes that a copy of the guest has sent.
+type dataSample struct {
+	start    seqnum.Value
+	size     seqnum.Size
+	checksum uint32
+}
 
 // lineage holds values of the gateway's timestamp clock, or 0 for none.
 type lineage struct {
@@ -28,13 +38,14 @@ type lineage struct {
 	dataTimestamp uint32
 	// provenEcho is the newest that the guest has echoed, up to dataTimestamp. An idle guest may therefore go back.
 	provenEcho uint32
-	// expectedEcho is that of the arrival of the present copy's first data, which may precede any new echo.
-	expectedEcho uint32
-	isCopyNew    bool
-	check        ovgatev1.LineageCheck
-	isRolledBack bool
-	isProbeDue   bool
-	attemptCount uint8
+	// expectedEcho is that of the resume before sample, which may precede any new echo. A successor with an older echo lacks the ACK for sample.
+	expectedEcho, resumeTimestamp uint32
+	sample                        dataSample
+	isCopyNew                     bool
+	check                         ovgatev1.LineageCheck
+	isRolledBack                  bool
+	isProbeDue                    bool
+	attemptCount                  uint8
 	// probeAt is the time of the check's next attempt. It is 0 while the owner has paused the connection.
 	probeAt time.Duration
 }
@@ -52,8 +63,12 @@ func (c *Conn) recordLineage(in *incoming, now time.Duration) {
 	l, current := &c.lineage, c.timestamps.read(now)
 	if len(in.payload) > 0 && c.receive.next.LessThan(in.getPayloadEnd()) || in.flags.Contains(header.TCPFlagFin) && !c.receive.hasFin {
 		l.dataTimestamp = current
-		if l.isCopyNew {
-			l.expectedEcho, l.isCopyNew = current, false
+		if data := in.payload[:min(len(in.payload), maxSampleSize)]; l.isCopyNew && len(data) > 0 {
+			l.expectedEcho, l.isCopyNew = l.resumeTimestamp, false
+			if c.isPaused {
+				l.expectedEcho = current
+			}
+			l.sample = dataSample{in.sequence, seqnum.Size(len(data)), crc32.ChecksumIEEE(data)}
 		}
 	}
 	echo := in.timestampEcho
@@ -119,8 +134,8 @@ func (c *Conn) passesLineageCheck(in *incoming, now time.Duration) bool {
 		end++
 	}
 	isBehind, isStrict := c.isOutdated(in, now), l.check == ovgatev1.LineageCheck_LINEAGE_CHECK_STRICT
-	if l.check >= ovgatev1.LineageCheck_LINEAGE_CHECK_FIRST_ACK {
-		isBehind = isBehind || isEchoOlder(in.timestampEcho, l.expectedEcho, c.timestamps.read(now))
+	if !isBehind && l.check >= ovgatev1.LineageCheck_LINEAGE_CHECK_FIRST_ACK && isEchoOlder(in.timestampEcho, l.expectedEcho, c.timestamps.read(now)) {
+		return l.passesSampleCheck(in)
 	}
 	if c.receive.isGuestBacklogged {
 		next -= WindowUnit // Linux lowers a bare ACK's sequence number to the window's edge, which the scale rounds down.
@@ -130,6 +145,25 @@ func (c *Conn) passesLineageCheck(in *incoming, now time.Duration) bool {
 	mayBeLate := l.check == ovgatev1.LineageCheck_LINEAGE_CHECK_LENIENT && l.attemptCount <= farProbeAttempt
 	l.isRolledBack = end == in.sequence && !mayBeLate && (isBehind || isStrict && end.LessThan(next-1))
 	return !isBehind && (!isStrict || next.LessThanEq(end))
+}
+
+// passesSampleCheck takes a segment of a guest that lacks the ACK for the sample. A true successor retransmits those bytes.
+func (l *lineage) passesSampleCheck(in *incoming) bool {
+	start, end, sampleEnd := l.sample.start, in.getPayloadEnd(), l.sample.start.Add(l.sample.size)
+	switch {
+	case len(in.payload) == 0:
+		l.isRolledBack = end.LessThan(sampleEnd - 1)
+	case start.LessThan(in.sequence):
+	case sampleEnd.LessThanEq(end):
+		offset := in.sequence.Size(start)
+		l.isRolledBack = crc32.ChecksumIEEE(in.payload[offset:offset+l.sample.size]) != l.sample.checksum
+		return !l.isRolledBack
+	case in.sequence == start:
+		l.isRolledBack = true
+	default:
+		return true // The guest repeats only this earlier segment until it gets an ACK.
+	}
+	return false
 }
 
 // inputCheckedSegment ends the check if in passes it.
@@ -186,7 +220,10 @@ func (c *Conn) flushLineageProbe(allowance Allowance, now time.Duration, status 
 }
 
 func (l *lineage) export() *ovgatev1.LineageSnapshot {
-	return &ovgatev1.LineageSnapshot{DataTimestamp: l.dataTimestamp, ProvenEcho: l.provenEcho, ExpectedEcho: l.expectedEcho, IsCopyNew: l.isCopyNew, Check: l.check}
+	return &ovgatev1.LineageSnapshot{
+		DataTimestamp: l.dataTimestamp, ProvenEcho: l.provenEcho, ExpectedEcho: l.expectedEcho, IsCopyNew: l.isCopyNew, Check: l.check,
+		SampleStart: uint32(l.sample.start), SampleSize: uint32(l.sample.size), SampleChecksum: l.sample.checksum,
+	}
 }
 
 // importLineage assumes that a connection without a lineage has had data up to its snapshot.
@@ -195,5 +232,8 @@ func importLineage(snapshot *ovgatev1.ConnectionSnapshot) lineage {
 	if l == nil {
 		return lineage{dataTimestamp: snapshot.Timestamp}
 	}
-	return lineage{dataTimestamp: l.DataTimestamp, provenEcho: l.ProvenEcho, expectedEcho: l.ExpectedEcho, isCopyNew: l.IsCopyNew, check: l.Check}
+	return lineage{
+		dataTimestamp: l.DataTimestamp, provenEcho: l.ProvenEcho, expectedEcho: l.ExpectedEcho, isCopyNew: l.IsCopyNew, check: l.Check,
+		sample: dataSample{seqnum.Value(l.SampleStart), seqnum.Size(min(l.SampleSize, maxSampleSize)), l.SampleChecksum},
+	}
 }

@@ -22,12 +22,14 @@ type guestCopy struct {
 }
 
 // sendData sends size bytes, or a bare ACK, 10 ms after the previous event.
-func (guest *guestCopy) sendData(s *script, size int) {
+func (guest *guestCopy) sendData(s *script, size int) { guest.sendBytes(s, string(make([]byte, size))) }
+
+func (guest *guestCopy) sendBytes(s *script, data string) {
 	s.now += 10 * time.Millisecond
 	options := encodeTimestamp(uint32(s.now / time.Millisecond))
 	binary.BigEndian.PutUint32(options[8:], guest.recent)
-	s.inject(ack, guest.sent, guest.received, make([]byte, size), options)
-	guest.sent += size
+	s.inject(ack, guest.sent, guest.received, []byte(data), options)
+	guest.sent += len(data)
 }
 
 // receiveAck takes a segment that the gateway sends now.
@@ -80,7 +82,6 @@ func TestLineageCheckRefusesOnlyAnEarlierCopy(t *testing.T) {
 		"rewritten output and a keepalive": {[]step{exchangeData, answerProbe}, 10, lenientCheck},
 		"rewritten output after 30 days":   {[]step{waitForDays, exchangeData, exchangeData}, 20, lenientCheck},
 		"one flight":                       {[]step{sendData}, 0, strictCheck},
-		"rewritten first flight of a copy": {[]step{beginCopy, exchangeData}, 10, firstAckCheck},
 	} {
 		for _, check := range []ovgatev1.LineageCheck{lenientCheck, firstAckCheck, strictCheck} {
 			for _, isEarlier := range []bool{false, true} {
@@ -145,6 +146,44 @@ func TestGuestsOwnProbeDoesNotFailTheLineageCheck(t *testing.T) {
 	probing := guest
 	probing.sent--
 	probing.sendData(s, 0)
+	if guest.sendData(s, 0); s.isPaused {
+		t.Error("the connection is paused, expected it to continue")
+	}
+}
+
+// Both guests have the numbers and the echo of one that has missed every segment since its move.
+func TestGuestWithoutItsFirstAckMustRetransmitTheSameBytes(t *testing.T) {
+	for _, check := range []ovgatev1.LineageCheck{firstAckCheck, strictCheck} {
+		for retransmitted, isSuccessor := range map[string]bool{"first": true, "first and more": true, "other": false, "fir": false, "": false} {
+			s, guest := startLineageScript(t)
+			s.now += time.Second
+			s.Resume(s.now)
+			s.BeginCopy()
+			moved := guest
+			moved.sendBytes(s, "first")
+			s.CheckLineage(check, s.now)
+			s.moveConnection()
+			s.Resume(s.now)
+			if moved.sendData(s, 0); s.IsRolledBack() || !s.isPaused {
+				t.Fatalf("%s: a bare ACK has decided the check", check)
+			}
+			if guest.sendBytes(s, retransmitted); s.IsRolledBack() == isSuccessor || s.isPaused == isSuccessor {
+				t.Errorf("%s, after %q: IsRolledBack is %t and isPaused %t, expected %t", check, retransmitted, s.IsRolledBack(), s.isPaused, !isSuccessor)
+			}
+		}
+	}
+}
+
+func TestGuestThatHasHeardItsResumeNeedsNoLaterAck(t *testing.T) {
+	s, guest := startLineageScript(t)
+	s.now += time.Second
+	s.Resume(s.now)
+	guest.receiveAck(s)
+	s.now += time.Minute
+	s.BeginCopy()
+	guest.sendData(s, 10)
+	s.CheckLineage(strictCheck, s.now)
+	s.Resume(s.now)
 	if guest.sendData(s, 0); s.isPaused {
 		t.Error("the connection is paused, expected it to continue")
 	}

@@ -20,7 +20,7 @@ func TestSnapshotCoversEveryField(t *testing.T) {
 		receive.next receive.edge receive.first receive.credit receive.meanSegmentSize receive.acknowledged receive.advertisedEdge receive.earlierAcks
 		receive.earlierAckCount receive.windowScale receive.hasFin receive.lastData receive.reassembly receive.finSequence receive.hasEarlyFin
 		write.start write.runStart write.mss write.acknowledgment write.timestamp write.baseDelay write.hasPartialAck write.hasFilledWindow
-		write.isLastSegmentFull write.isLastRunLong write.hasSentBulk lineage.dataTimestamp lineage.provenEcho lineage.expectedEcho lineage.isCopyNew lineage.check`
+		write.isLastSegmentFull write.isLastRunLong write.hasSentBulk lineage.dataTimestamp lineage.provenEcho lineage.expectedEcho lineage.isCopyNew lineage.check lineage.sample`
 	// GetInitialSequence is not final unless these have their one value.
 	const constant = `state otherSynAcks send.awaitsProbeAnswer`
 	// These belong to the process, the path or a timer. Pause and Resume repeat what they had pending.
@@ -29,7 +29,7 @@ func TestSnapshotCoversEveryField(t *testing.T) {
 		send.mss send.congestionWindow send.slowStartThreshold send.avoidanceCredit send.isCongestionLimited send.scoreboard
 		send.timer send.timerAt send.backoff send.isProbeDue send.probeCount send.isResuming send.newDataLimit
 		receive.isGuestBacklogged receive.isAckDue receive.isSACKDue receive.isRepeatDue receive.isInteractive receive.unackedSegmentCount
-		receive.repeatsLeft receive.repeatShift receive.timerAt receive.nextChallenge receive.fragmentEnd lineage.isRolledBack lineage.isProbeDue lineage.attemptCount lineage.probeAt`
+		receive.repeatsLeft receive.repeatShift receive.timerAt receive.nextChallenge receive.fragmentEnd lineage.isRolledBack lineage.isProbeDue lineage.attemptCount lineage.probeAt lineage.resumeTimestamp`
 	testenv.RequireListedFields(t, reflect.TypeFor[Conn](), exported, constant, rebuilt)
 }
 
