@@ -42,3 +42,18 @@ func TestSubscribedSessionContinuesSoonAfterAnOutageOfItsUplink(t *testing.T) {
 	}
 	requireContinuation(t, start, limit)
 }
+
+// The client's kernel still acknowledges the Heartbeat frames, so neither end is silent.
+func TestSessionReplacesAConnectionWhoseUploadWaits(t *testing.T) {
+	t.Parallel()
+	bed := startTestbed(t)
+	blockClientUDP(bed)
+	session := bed.guest.OpenThrough(bed.newClient(client.Options{}), victim)
+	port := strconv.Itoa(session.Client.LocalAddr().(*net.TCPAddr).Port)
+	bed.dropPackets(victim, "tcp sport "+port+" tcp flags & psh == psh")
+	if err := session.Upload(1, 20*time.Second); err != nil {
+		t.Fatal(err)
+	}
+	duplex.RequireExchange(t, session)
+	duplex.RequireClose(t, session)
+}
