@@ -98,3 +98,21 @@ func TestPollsOfAnOutageHoldFewSockets(t *testing.T) {
 		}
 	}
 }
+
+// A link that is down keeps the first poll until its return, and drops the others.
+func TestPollThatAnOutageHasKeptDelaysNoRecovery(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const outage = 12100 * time.Millisecond
+		fleet, network := startQueuedFleet(t, outage)
+		for network.datagramCount.Load() == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		network.queued.roundTrip.Store(int64(time.Minute))
+		time.Sleep(outage - 2*time.Millisecond)
+		network.queued.roundTrip.Store(0)
+		start := time.Now()
+		if fleet.gateways[0].adoptSession(); time.Since(start) > 2*queryInterval {
+			t.Errorf("the session continued after %s, expected at most %s", time.Since(start), 2*queryInterval)
+		}
+	})
+}

@@ -27,6 +27,8 @@
 
 **The last sessions.** With the later fixes, the last of 400 continued after 42 and 53 s, and the last of 560 behind a FIFO of 6,000 after 28 s. One of them heard Heartbeat frames, while its upload waited for a retransmission timeout of 35 s. A Heartbeat frame now makes a connection silent if its upload has waited for 2.5 s (`failures.TestSessionReplacesAConnectionWhoseUploadWaits`). That did not shorten the runs, which took 51, 58 and 59 s. In the last, neither end of any client's connection waited for a timer, so its two last sessions probably waited between gateway and guest. That was not traced.
 
+**A regression.** The independent test of this fix stalled a link that kept its first few packets and dropped the rest. The first poll's answer then looked like a queue of 12 s, and 8 of 60 sessions continued over 8 s after the link's return. An answer beyond 4 s that follows no late one now causes one further poll at once (`TestPollThatAnOutageHasKeptDelaysNoRecovery`).
+
 **Left.** No client can know of a queue before its first late answer, so the polls still fill it until then. A client without UDP sees no answer after 4 s.
 
 **Tests.** `client.TestGatewayWithADeepQueueGetsFewPolls` (960 polls before, at most 48 now) and `TestAttemptOutlastsAGrowingQueue` fail without the fix. `TestDeepQueueDelaysNoReset` and `TestPollsOfAnOutageHoldFewSockets` guard its costs.
