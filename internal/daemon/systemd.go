@@ -13,15 +13,12 @@ import (
 func NotifyReady() { notifySystemd(systemd.SdNotifyReady) }
 
 // NotifyMainProcess is NotifyReady for a process that replaces the unit's main process. The unit needs NotifyAccess=all.
-// It reports whether the process is in such a unit.
-func NotifyMainProcess() (isInUnit bool) {
-	return notifySystemd(fmt.Sprintf("MAINPID=%d\n%s", os.Getpid(), systemd.SdNotifyReady))
+func NotifyMainProcess() {
+	notifySystemd(fmt.Sprintf("MAINPID=%d\n%s", os.Getpid(), systemd.SdNotifyReady))
 }
 
-func notifySystemd(state string) (isSent bool) {
-	isSent, err := systemd.SdNotify(true, state)
-	if err != nil {
+func notifySystemd(state string) {
+	if _, err := systemd.SdNotify(true, state); err != nil {
 		slog.Warn("systemd not notified of readiness", "error", err)
 	}
-	return isSent
 }

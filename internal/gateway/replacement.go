@@ -55,8 +55,8 @@ type service struct {
 	drain context.CancelFunc
 	// hasSuccessor is set once another process has taken over.
 	hasSuccessor atomic.Bool
-	// isMainProcess is set once this process has replaced the main process of a systemd unit.
-	isMainProcess atomic.Bool
+	// isInUnit is set under systemd.
+	isInUnit bool
 }
 
 // replacementState is an incarnation's part in replacements.
@@ -80,6 +80,7 @@ func (p *process) getServiceName() string {
 
 // openService must be followed by closeService, whatever the result.
 func (p *process) openService() (err error) {
+	p.service.isInUnit = os.Getenv("NOTIFY_SOCKET") != "" // The first notification clears it.
 	if p.options.Replace {
 		if err := p.inheritService(); err != nil {
 			return fmt.Errorf("replace the running gateway process: %w", err)
@@ -134,6 +135,7 @@ func (inc *incarnation) runReplacements(ctx, drainContext context.Context, liste
 		}
 		inc.service.closeListeners()
 		inc.service.drain()
+		workers.Go(func() { inc.waitForUnitEnd(ctx) })
 		if count := inc.gate.getStatus().sessionCount; count > 0 && inc.options.OnReplacementFailed != nil {
 			inc.options.OnReplacementFailed(fmt.Errorf("process %d has not replaced the gateway process, and drains %d sessions: %w", os.Getpid(), count, inc.replacementErr))
 		}

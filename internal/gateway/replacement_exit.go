@@ -12,7 +12,8 @@ import (
 	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
-// At the exit of a unit's main process, systemd kills the rest of the unit. So that process waits for the earlier ones.
+// At the exit of a unit's main process, systemd kills the rest of the unit. So that process waits for the earlier ones,
+// and for any whose replacement has failed after it had taken sessions.
 
 const (
 	// unitEndTimeout is the time that an earlier process has to reset its sessions, audit them and report their usage.
@@ -45,7 +46,7 @@ func (s *service) announceUnitEnd() error {
 	return os.WriteFile(path, []byte{0}, 0)
 }
 
-// waitForUnitEnd gives announceUnitEnd the effect of a second signal on a replaced process. It returns at the end of ctx.
+// waitForUnitEnd gives announceUnitEnd the effect of a second signal on a process that is not the main one. It returns at the end of ctx.
 func (inc *incarnation) waitForUnitEnd(ctx context.Context) {
 	for wait.Sleep(ctx, lifetimePollInterval) {
 		if inc.service.hasLifetimeEvent(unix.POLLIN) {
@@ -57,7 +58,7 @@ func (inc *incarnation) waitForUnitEnd(ctx context.Context) {
 // waitForPredecessors returns when the earlier processes have exited, or after the second signal.
 func (p *process) waitForPredecessors() {
 	s := &p.service
-	if !p.options.Replace || s.hasSuccessor.Load() {
+	if s.hasSuccessor.Load() {
 		return
 	}
 	s.closeListeners()
@@ -71,7 +72,7 @@ func (p *process) waitForPredecessors() {
 		case <-deadline:
 			return
 		case <-signaled:
-			if !s.isMainProcess.Load() {
+			if !s.isInUnit {
 				return
 			}
 			if err := s.announceUnitEnd(); err != nil {

@@ -183,7 +183,7 @@ func (inc *incarnation) replacePredecessor(ctx, drainContext context.Context, li
 	}
 	daemon.ServeMonitoring(inc.service.monitoring, inc.service.metricsListener)
 	_ = handover.ClaimListener(inc.service.replacementListener) // Only the next successor's messages depend on it.
-	inc.service.isMainProcess.Store(daemon.NotifyMainProcess())
+	daemon.NotifyMainProcess()
 	// A predecessor that outlives its verdict needs the step too, or it would start another incarnation.
 	if err = cmp.Or(err, previous.channel.Send(newStep(ovgatev1.ReplacementStep_REPLACEMENT_STEP_FINISHED))); err != nil {
 		slog.Warn("the previous process has ended during its replacement", "error", err)

@@ -8,4 +8,6 @@
 
 **Rejected.** Counting a replaced process's drain as its first signal would let one signal to all processes reset sessions.
 
-**Test.** `inplace.TestSecondSignalToAUnitsMainProcessEndsItsPredecessor`.
+**A related fault.** Only a process that had replaced another waited for the rest. After a failed first reload, a stop so killed the new process with the sessions that it had taken. Every main process now waits.
+
+**Tests.** `inplace.TestSecondSignalToAUnitsMainProcessEndsItsPredecessor` and `TestStopWaitsForTheProcessOfAFailedFirstUpgrade`.

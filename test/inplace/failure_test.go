@@ -85,11 +85,11 @@ func waitForFailureCount(t *testing.T, logPath string, expected int) {
 }
 
 // holdReplacement keeps the next replacement incomplete for 3 s after its last transfer, by a session that cannot move yet.
-func (s *site) holdReplacement() {
+func (s *site) holdReplacement() (connecting *net.TCPConn) {
 	s.RunSim("vm", "create", "paused")
 	endpoint := s.publishPort("paused", harness.EchoPort)
 	s.pauseVM("paused", time.Hour)
-	s.dialEndpoint(endpoint)
+	return s.dialEndpoint(endpoint)
 }
 
 // listSurvivors expects that each client either is reset by deadline, or still works then.

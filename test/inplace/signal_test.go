@@ -48,3 +48,20 @@ func TestSecondSignalToAUnitsMainProcessEndsItsPredecessor(t *testing.T) {
 	waitForExit(t, s.node.PID)
 	waitForLog(t, filepath.Join(s.Directory, "logs", gatewayName+".log"), "event=session_close")
 }
+
+func TestStopWaitsForTheProcessOfAFailedFirstUpgrade(t *testing.T) {
+	s := startSite(t, 1)
+	clients := s.openEchoClients(s.publishPort("server", harness.EchoPort), 1)
+	connecting := s.holdReplacement()
+	next, logPath := s.startSuccessor(), filepath.Join(s.Directory, "logs", gatewayName+".log")
+	waitForLog(t, next.logPath, "event=session_adopt")
+	signalProcess(t, next.Pid, syscall.SIGTERM)
+	waitForFailureCount(t, logPath, 1)
+	_ = connecting.SetLinger(0)
+	connecting.Close()
+	signalProcess(t, s.node.PID, syscall.SIGTERM)
+	waitForLog(t, logPath, "waiting for the exit of earlier processes")
+	requireEchoes(t, clients)
+	clients[0].Close()
+	waitForExit(t, s.node.PID)
+}
