@@ -239,7 +239,9 @@ func (s *transferSimulation) applyClaim(location vmLocation, gateway *adopter, s
 		s.require(claim.Term < session.lastTerm || session.isOrphaned || session.isRecovered && gateway != session.holder, "the last term %d of session %d is refused", claim.Term, session.id)
 	case result.Outcome != model.ClaimGranted:
 	case socket == session:
-		s.require(claim.Term >= session.term || session.isAbandoned, "session %d returns from term %d to %d", session.id, session.term, claim.Term)
+		// A tombstone cannot know the last term if the agent has lost it, and every gateway that had it has died.
+		isLost := claim.IsOrphan && !session.hasRecord && !session.holder.isAlive() && s.findGatewayOf(session, sessiontransfer.Held, sessiontransfer.Frozen) == nil && previousHolder == 0
+		s.require(claim.Term >= session.term || session.isAbandoned || isLost, "session %d returns from term %d to %d", session.id, session.term, claim.Term)
 		if stream := session.stream; stream != nil && claim.IsOrphan {
 			if gateway != session.holder {
 				s.checkFailoverReset(session)

@@ -187,7 +187,7 @@ func (s *transferSimulation) endOrFreezeSession(gateway *adopter, leg *transferL
 	case s.random.IntN(8) == 0 && !leg.isSuspended:
 		s.sendSegment(gateway, session, header.TCPFlagRst)
 		if session.isAbandoned = true; session.stream != nil {
-			session.stream.isRefused = true
+			session.stream.isRefused, session.stream.isCovered = true, false
 		}
 		gateway.removeLeg(session)
 		// The guest's own timeout ends a connection whose RST is lost.

@@ -1,0 +1,22 @@
+# Further seeds of the transfers and failovers
+
+## The question
+
+One seed of `TestFailovers` had failed on an intermediate commit. Was that the checker or the protocol?
+
+## The deterministic simulation
+
+Three of the first 2,200 seeds from 100,000 on failed. Each was traced, and the protocol was right in each.
+
+| Seeds | Violation | What had happened | Change of the checker |
+| --- | --- | --- | --- |
+| 101399, 102182 | A session returns to an earlier term | Every gateway that knew the last term had died, and the agent had lost its record. A tombstone found no holder and reset the guest, at the only term that it could know. | Such a claim is allowed if it is for a reset, the agent has no verified fence, the last holder is dead, and no live gateway has the session. |
+| 101671 | A guest is reset before the failover's timeout | The holder had ended the session itself, its RST was lost, and it died 30 ms after its denial. The checker noticed a denial only at its next poll. | A session that its holder has ended has no right to a failover. |
+
+Neither change draws a random number, so each seed keeps its events.
+
+## Real processes
+
+That simulation has no client, no TCP and no stream states. `failover.TestPairsOfEvents` covers those: it opens idle, active, half-closed and blocked sessions, with and without failover, and draws two events and their delay. The events are a kill, a freeze or SIGTERM of the holder or of a successor, a migration, an aborted one, and an agent's restart. `-first-seed` and `-seeds` select the runs.
+
+210 of 211 seeds passed. The other was the test's error: it did not expect a second SIGTERM to end sessions.
