@@ -1961,7 +1961,7 @@ type DomainConnections struct {
 	// Package conntrack defines the encoding.
 	Connections []byte `protobuf:"bytes,2,opt,name=connections,proto3" json:"connections,omitempty"`
 	First       bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
-	// From a former host of a libvirt domain: the domain's run, and a nonzero request_id. The host that runs the VM
+	// From a former host of a guest: a nonzero request_id, and the run of a libvirt domain. The host that runs the VM
 	// confirms the part with a DomainConnections that has only that number, as receipt_id.
 	RunId     []byte `protobuf:"bytes,4,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	RequestId uint64 `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -2293,7 +2293,9 @@ type SessionClaim struct {
 	// A failover may have preceded the claim. Without a verified fence of the session, the outcome is CLAIM_OUTCOME_FENCE_LOST.
 	NeedsFence bool `protobuf:"varint,247,opt,name=needs_fence,json=needsFence,proto3" json:"needs_fence,omitempty"`
 	// Set with is_orphan if the session allows failover: the dead gateway that has had it at the previous term.
-	LostHolder    uint64 `protobuf:"fixed64,248,opt,name=lost_holder,json=lostHolder,proto3" json:"lost_holder,omitempty"`
+	LostHolder uint64 `protobuf:"fixed64,248,opt,name=lost_holder,json=lostHolder,proto3" json:"lost_holder,omitempty"`
+	// The gateway that has transferred a session with failover, until the first grant. An agent with its verdict assumes needs_fence.
+	Predecessor   uint64 `protobuf:"fixed64,249,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2380,6 +2382,13 @@ func (x *SessionClaim) GetNeedsFence() bool {
 func (x *SessionClaim) GetLostHolder() uint64 {
 	if x != nil {
 		return x.LostHolder
+	}
+	return 0
+}
+
+func (x *SessionClaim) GetPredecessor() uint64 {
+	if x != nil {
+		return x.Predecessor
 	}
 	return 0
 }
@@ -3375,7 +3384,7 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
 	"GuestReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12$\n" +
-	"\x0emay_have_guest\x18\x02 \x01(\bR\fmayHaveGuest\"\xaa\x02\n" +
+	"\x0emay_have_guest\x18\x02 \x01(\bR\fmayHaveGuest\"\xcd\x02\n" +
 	"\fSessionClaim\x12\x1e\n" +
 	"\n" +
 	"connection\x18\x01 \x01(\x06R\n" +
@@ -3389,7 +3398,8 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\vneeds_fence\x18\xf7\x01 \x01(\bR\n" +
 	"needsFence\x12 \n" +
 	"\vlost_holder\x18\xf8\x01 \x01(\x06R\n" +
-	"lostHolder\"\xdc\x01\n" +
+	"lostHolder\x12!\n" +
+	"\vpredecessor\x18\xf9\x01 \x01(\x06R\vpredecessor\"\xdc\x01\n" +
 	"\rSessionClaims\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
