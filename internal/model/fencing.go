@@ -36,11 +36,19 @@ type SessionClaim struct {
 	NeedsFence bool
 	// LostHolder is zero, or the dead gateway that has had an orphan at the previous term, if that allows failover.
 	LostHolder IncarnationID
+	// Predecessor is zero, or the gateway that has transferred a session with failover to the sender, which has had no grant since.
+	Predecessor IncarnationID
+}
+
+// ApplyVerdicts returns claim as an agent decides on it. The sender may lack a verdict after which an agent has granted a failover.
+func (claim SessionClaim) ApplyVerdicts(hasVerdict func(IncarnationID) bool) SessionClaim {
+	claim.NeedsFence = claim.NeedsFence || claim.Predecessor != 0 && hasVerdict(claim.Predecessor)
+	return claim
 }
 
 // GetIdentity returns the part of claim that its ClaimResult repeats.
 func (claim SessionClaim) GetIdentity() SessionClaim {
-	claim.Progress, claim.IsOrphan, claim.NeedsFence, claim.LostHolder = nil, false, false, 0
+	claim.Progress, claim.IsOrphan, claim.NeedsFence, claim.LostHolder, claim.Predecessor = nil, false, false, 0, 0
 	return claim
 }
 

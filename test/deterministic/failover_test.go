@@ -287,3 +287,11 @@ func TestFailovers(t *testing.T) {
 		t.Errorf("the counts are %+v, expected every kind of event", counts)
 	}
 }
+
+// In this seed, a successor that lacks its predecessor's verdict claims a recovered session at an agent without a record.
+func TestLateSuccessorTakesNoRecoveredSession(t *testing.T) {
+	t.Parallel()
+	if err := runFailovers(103269, new(transferCounts)); err != nil {
+		t.Error(err)
+	}
+}

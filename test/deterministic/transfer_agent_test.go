@@ -227,7 +227,7 @@ func (s *transferSimulation) applyClaim(location vmLocation, gateway *adopter, s
 		return model.ClaimResult{Outcome: model.ClaimNotRunning}
 	}
 	previousHolder, _ := vm.table.GetHolder(claim.Connection)
-	result, _ := vm.table.ApplyClaim(gateway.id, claim, location.epoch, vm.epoch)
+	result, _ := vm.table.ApplyClaim(gateway.id, claim.ApplyVerdicts(s.hasAgentVerdict), location.epoch, vm.epoch)
 	if holder, _ := vm.table.GetHolder(claim.Connection); holder != previousHolder && holder != gateway.id {
 		s.checkFollowedTransfer(gateway, session, holder, result.Term)
 	}

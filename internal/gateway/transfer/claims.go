@@ -21,7 +21,7 @@ const (
 func (r *record) getClaim() model.SessionClaim {
 	return model.SessionClaim{
 		Connection: r.ConnectionKey, Session: r.Session.Session, Term: r.Term, InitialSequence: r.InitialSequence,
-		IsOrphan: r.state == Resetting, NeedsFence: r.mayBeOvertaken(), LostHolder: r.lostHolder,
+		IsOrphan: r.state == Resetting, NeedsFence: r.mayBeOvertaken(), LostHolder: r.lostHolder, Predecessor: r.getPredecessor(),
 	}
 }
 

@@ -33,6 +33,14 @@ func (r *record) mayBeOvertaken() bool {
 	return r.origin.peer != 0 && r.table.Effects.HasVerdict(r.origin.peer)
 }
 
+// getPredecessor returns the gateway whose verdict would make mayBeOvertaken true, or zero.
+func (r *record) getPredecessor() model.IncarnationID {
+	if r.allowsFailover && r.isUngranted && r.state == Held {
+		return r.origin.peer
+	}
+	return 0
+}
+
 // maxDenialDelay exceeds a search among gateways that answer. A longer one may wait for a reset that needs this gateway's denial.
 const maxDenialDelay = 2 * time.Second
 

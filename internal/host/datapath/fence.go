@@ -47,7 +47,7 @@ func (attached *Attachment) decideClaims(gateway model.IncarnationID, epoch mode
 		key := pending.Claim.Connection
 		attached.holdFlowLocked(key, &held)
 		previousHolder := attached.connections.GetIncarnation(key)
-		result, encoded := attached.connections.ApplyClaim(gateway, pending.Claim, epoch, attached.Epoch())
+		result, encoded := attached.connections.ApplyClaim(gateway, pending.Claim.ApplyVerdicts(attached.plane.hasVerdict), epoch, attached.Epoch())
 		if result.Outcome == model.ClaimGranted && previousHolder != gateway {
 			// Copies would reach the successor one at a time, and each of its ACKs would restart the guest's timer.
 			attached.retransmitter.cache.Remove(key)

@@ -10,7 +10,7 @@ import (
 // These limits keep each message within the MTU of control messages.
 const (
 	// MaxProgressClaimCount replaces MaxSessionClaimCount in a message whose claims have their progress.
-	MaxProgressClaimCount = 10
+	MaxProgressClaimCount = 9
 	MaxFailoverDataSize   = 640
 	// MaxFailoverAnswerCount bounds the burst that one query causes.
 	MaxFailoverAnswerCount = 64

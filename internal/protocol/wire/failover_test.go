@@ -13,7 +13,7 @@ import (
 func TestFailoverMessagesAreNoLargerThanClaimResults(t *testing.T) {
 	const most = math.MaxUint32
 	progress := model.Progress{Received: most, Unacknowledged: most, Sent: most, Timestamp: most, GuestTimestamp: most, GuestWindow: math.MaxUint16}
-	claim := model.SessionClaim{Connection: DecodeConnectionKey(math.MaxUint64), Session: 1, Term: most, InitialSequence: most, Progress: &progress, IsOrphan: true, NeedsFence: true}
+	claim := model.SessionClaim{Connection: DecodeConnectionKey(math.MaxUint64), Session: 1, Term: most, InitialSequence: most, Progress: &progress, IsOrphan: true, NeedsFence: true, Predecessor: 1}
 	results, claims := &ovgatev1.ClaimResults{}, &ovgatev1.SessionClaims{}
 	for range MaxSessionClaimCount {
 		results.Results = append(results.Results, EncodeClaimResult(model.ClaimResult{Claim: claim, Outcome: model.ClaimSuperseded, Holder: 1, Term: most}))
@@ -22,7 +22,7 @@ func TestFailoverMessagesAreNoLargerThanClaimResults(t *testing.T) {
 		claims.Claims = append(claims.Claims, EncodeSessionClaim(claim))
 	}
 	orphans := &ovgatev1.SessionClaims{}
-	claim.Progress, claim.LostHolder = nil, 1
+	claim.Progress, claim.LostHolder, claim.Predecessor = nil, 1, 0
 	for range MaxSessionClaimCount {
 		orphans.Claims = append(orphans.Claims, EncodeSessionClaim(claim))
 	}

@@ -31,6 +31,7 @@ func EncodeSessionClaim(claim model.SessionClaim) *ovgatev1.SessionClaim {
 	return &ovgatev1.SessionClaim{
 		Connection: EncodeConnectionKey(claim.Connection), SessionId: uint64(claim.Session), Term: uint32(claim.Term), InitialSequence: claim.InitialSequence,
 		Progress: EncodeProgress(claim.Progress), IsOrphan: claim.IsOrphan, NeedsFence: claim.NeedsFence, LostHolder: uint64(claim.LostHolder),
+		Predecessor: uint64(claim.Predecessor),
 	}
 }
 
@@ -39,7 +40,7 @@ func decodeSessionClaim(message *ovgatev1.SessionClaim) model.SessionClaim {
 		Connection: DecodeConnectionKey(message.GetConnection()), Session: model.SessionID(message.GetSessionId()),
 		Term: model.Term(message.GetTerm()), InitialSequence: message.GetInitialSequence(),
 		Progress: DecodeProgress(message.GetProgress()), IsOrphan: message.GetIsOrphan(), NeedsFence: message.GetNeedsFence(),
-		LostHolder: model.IncarnationID(message.GetLostHolder()),
+		LostHolder: model.IncarnationID(message.GetLostHolder()), Predecessor: model.IncarnationID(message.GetPredecessor()),
 	}
 }
 
