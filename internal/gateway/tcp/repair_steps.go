@@ -131,14 +131,14 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 	if !r.hasRetransmission && !hasLostData {
 		outage -= r.idleTime
 	}
+	isSampled := r.isRateSampled(view) || r.risksStallAfterLoss(view, outage, segmentCount)
 	switch {
 	case outage < minGuestTimeout:
 		return 0, true
 	case view.window <= smallRepairWindow:
 		// No request gets a segment, and the guest's persist timer, which the small window needs, backs off until the window opens.
 		if hasLostData {
-			r.revertBackoffAfterLostAcks(conn, view)
-			r.revertBackoff(conn, view, r.guestUnacknowledged, now)
+			r.prepareRetransmission(conn, view, now)
 		}
 		return mss, true
 	case r.followsLoss && !hasLostData && !r.hasSentForRequest && r.isPacingDelayTolerable(view, outage):
@@ -150,17 +150,16 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 	case (r.hasSentForRequest || r.hasVoidReports()) && segmentCount > 0 && r.hasShortTimeout(view):
 		return smallRepairWindow, true
 	case hasLostData:
-		r.revertBackoffAfterLostAcks(conn, view)
-		r.revertBackoff(conn, view, r.guestUnacknowledged, now)
+		r.prepareRetransmission(conn, view, now)
 		// After an ACK for a part of a flight, the rate of the retransmissions includes the outage too.
-		isSampled := view.write.isContinuedBy(view.next, view.sendUnacknowledged) || (segmentCount > 0 && view.write.hasSentBulk)
-		if isSampled && isLinux && (r.requestCount == 0 || (r.followsLoss && r.requestCount == 1)) {
+		isRetransmissionSampled := view.write.isContinuedBy(view.next, view.sendUnacknowledged) || (segmentCount > 0 && view.write.hasSentBulk)
+		if isRetransmissionSampled && isLinux && (r.requestCount == 0 || (r.followsLoss && r.requestCount == 1)) {
 			return smallRepairWindow, true
 		}
 		return 0, true
-	case !r.isRateSampled(view) && r.followsLoss && segmentCount > 0:
+	case !isSampled && r.followsLoss && segmentCount > 0:
 		return mss, true
-	case !r.isRateSampled(view):
+	case !isSampled:
 		return 0, true
 	case segmentCount == 0:
 		return r.chooseWindowWithoutFlight(view, now)
@@ -187,6 +186,15 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 		return smallRepairWindow, true
 	}
 	return mss, isMeasured
+}
+
+// risksStallAfterLoss reports whether a flight that may have been sent in loss recovery would make BBR wait for over
+// maxSegmentInterval. The reports of a request add about one delivered segment for each timeout to its rate sample.
+func (r *guestTimerRepair) risksStallAfterLoss(view *repairView, outage, segmentCount time.Duration) bool {
+	if view.hasSACK {
+		segmentCount += time.Duration(getMaxBackoff(outage))
+	}
+	return r.followsLoss && r.hasTimedOut && outage > segmentCount*maxSegmentInterval
 }
 
 // isPacingDelayTolerable reports whether a window of one segment costs BBR less time than a request would.
@@ -330,6 +338,15 @@ func (r *guestTimerRepair) repeatLostDataRepair(conn repairConn, view *repairVie
 	if view.hasSACK && r.isSenderLinux(view) && r.requestCount < maxRequestCount {
 		r.guestUnacknowledged = view.next
 		r.beginRequest()
+	}
+}
+
+// prepareRetransmission precedes the release for a guest with lost data. An ACK for a whole segment, with a current echo,
+// ends its backoff and makes it retransmit. Only other guests get ICMP errors, which fail a socket with IP_RECVERR.
+func (r *guestTimerRepair) prepareRetransmission(conn repairConn, view *repairView, now time.Duration) {
+	if !view.hasTimestamps || r.guestUnacknowledged.Size(view.next) < view.write.mss {
+		r.revertBackoffAfterLostAcks(conn, view)
+		r.revertBackoff(conn, view, r.guestUnacknowledged, now)
 	}
 }
 
