@@ -18,7 +18,7 @@ import (
 //   - While a live gateway holds a session, no tombstone resets it, and its first gateway keeps its port.
 //   - After a grant, the guest receives no packet of an earlier holder. The one exception is a late packet of the
 //     gateway that has the address, at an agent that has lost the record: it cannot tell that from any other session's.
-//     A RST or a late SYN for a session that no live gateway has may come from any gateway.
+//     That also holds once no live gateway has the session, and the denials have ended its fence. A RST may then come from any gateway.
 //   - No earlier term is granted, and no claim takes a later connection on the same ports.
 //   - A session is not reset while a live gateway holds it, or has asked this agent for it.
 //   - Once the faults end, each held session works, and the guest has no known connection that nobody holds.
