@@ -227,7 +227,7 @@ func (s *transferSimulation) applyClaim(location vmLocation, gateway *adopter, s
 		return model.ClaimResult{Outcome: model.ClaimNotRunning}
 	}
 	previousHolder, _ := vm.table.GetHolder(claim.Connection)
-	result, _ := vm.table.ApplyClaim(gateway.id, claim, location.epoch, vm.epoch)
+	result, _ := vm.table.ApplyClaim(gateway.id, claim.ApplyVerdicts(s.hasAgentVerdict), location.epoch, vm.epoch)
 	if holder, _ := vm.table.GetHolder(claim.Connection); holder != previousHolder && holder != gateway.id {
 		s.checkFollowedTransfer(gateway, session, holder, result.Term)
 	}
@@ -239,7 +239,9 @@ func (s *transferSimulation) applyClaim(location vmLocation, gateway *adopter, s
 		s.require(claim.Term < session.lastTerm || session.isOrphaned || session.isRecovered && gateway != session.holder, "the last term %d of session %d is refused", claim.Term, session.id)
 	case result.Outcome != model.ClaimGranted:
 	case socket == session:
-		s.require(claim.Term >= session.term || session.isAbandoned, "session %d returns from term %d to %d", session.id, session.term, claim.Term)
+		// A tombstone cannot know the last term if the agent has lost it, and every gateway that had it has died.
+		isLost := claim.IsOrphan && !session.hasRecord && !session.holder.isAlive() && s.findGatewayOf(session, sessiontransfer.Held, sessiontransfer.Frozen) == nil && previousHolder == 0
+		s.require(claim.Term >= session.term || session.isAbandoned || isLost, "session %d returns from term %d to %d", session.id, session.term, claim.Term)
 		if stream := session.stream; stream != nil && claim.IsOrphan {
 			if gateway != session.holder {
 				s.checkFailoverReset(session)
@@ -287,7 +289,7 @@ func (s *transferSimulation) deliverSegment(gateway *adopter, session *transferr
 		return
 	}
 	if socket != nil && !socket.isAbandoned && (socket.hasRecord || isForeign && socket == session) {
-		isLost := flags == header.TCPFlagRst && s.findGatewayOf(socket, sessiontransfer.Held, sessiontransfer.Frozen, sessiontransfer.Committed) == nil
+		isLost := (flags == header.TCPFlagRst || !isForeign) && s.findGatewayOf(socket, sessiontransfer.Held, sessiontransfer.Frozen, sessiontransfer.Committed) == nil
 		s.require(gateway == socket.holder || isLost, "the guest receives %q of incarnation %d on session %d, which incarnation %d holds", flags, gateway.id, socket.id, socket.holder.id)
 	}
 	vm.table.TrackInbound(key, gateway.id, flags)
