@@ -379,7 +379,12 @@ func (search *searcher) exchangeSessionQuery(ctx context.Context, sessionQuery f
 	}
 	sendDatagram := func() *ovgatev1.SessionAnswer { return monitor.sendSessionDatagram(ctx, endpoint, encoded) }
 	startQuery(sendDatagram)
-	for delay, isFirst := max(minSearchDelay, search.getTimeout()), true; pendingCount > 0; isFirst = false {
+	delay := minSearchDelay
+	// Where UDP may be blocked, a longer wait would leave the query over TCP too little of the round's timeout.
+	if monitor.passesDatagrams.Load() {
+		delay = max(delay, search.getTimeout())
+	}
+	for isFirst := true; pendingCount > 0; isFirst = false {
 		select {
 		case answer = <-answers:
 			if pendingCount--; answer != nil {
