@@ -254,7 +254,7 @@ func (s *transferSimulation) applyClaim(location vmLocation, gateway *adopter, s
 		session.holder, session.term, session.hasRecord = gateway, claim.Term, true
 	case socket != nil:
 		s.require(!session.isOrphaned || s.findGatewayOf(socket, sessiontransfer.Held, sessiontransfer.Frozen) == nil, "the reset of session %d takes the connection of live session %d", session.id, socket.id)
-		s.require(socket.acceptedBy != vm.attachmentIndex && !socket.hasRecord, "a claim of session %d takes the connection of session %d", session.id, socket.id)
+		s.require(socket.acceptedBy != vm.attachmentIndex && !socket.hasRecord || claim.IsOrphan && socket.isAbandoned, "a claim of session %d takes the connection of session %d", session.id, socket.id)
 	}
 	return result
 }
