@@ -295,3 +295,11 @@ func TestLateSuccessorTakesNoRecoveredSession(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// In this seed, a tombstone with the term of an ungranted failover follows a gateway whose search waits for it.
+func TestTombstoneAndItsHolderDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	if err := runFailovers(300900, new(transferCounts)); err != nil {
+		t.Error(err)
+	}
+}

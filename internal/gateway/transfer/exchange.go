@@ -140,9 +140,8 @@ func (table *Table) HandleMessage(sender model.IncarnationID, message Message) {
 			return
 		}
 		// The sender of a search may wait for this gateway's reset, which must not wait for inquiryInterval.
-		// A followed gateway that searches at its own term has missed the grant of its failover.
 		if r != nil && r.state == Tombstone && message.Term > r.Term || r.followsSearcher(sender, message) {
-			r.follow(message.Holder, message.Term)
+			r.follow(message.Holder, max(r.Term, message.Term))
 		}
 		table.answerInquiry(asked, message.Key)
 	case KindHeld, KindMoved, KindAbsent, KindReplaced, KindReserved:

@@ -103,7 +103,8 @@ func (table *Table) DecideRecovered(key Key, outcome model.FailoverOutcome) {
 	}
 }
 
-// followsSearcher reports whether r, which may be nil, is a tombstone whose holder asks for its own session.
+// followsSearcher reports whether r, which may be nil, is a tombstone whose holder searches for the session, and so does not have it.
+// The terms decide nothing then, because r may have the term of a failover that no agent has granted.
 func (r *record) followsSearcher(sender model.IncarnationID, message Message) bool {
-	return r != nil && r.state == Tombstone && r.current.peer == sender && message.Kind == KindInquiry && message.Holder == 0 && message.Term == r.Term
+	return r != nil && r.state == Tombstone && r.current.peer == sender && message.Kind == KindInquiry && message.Term != 0
 }
