@@ -17,6 +17,8 @@ Of 5,000 seeds from 100,000 on, seven failed in `TestFailovers` and two in `Test
 
 No change of the checker draws a random number, so each seed keeps its events.
 
+About 2,000 further seeds of `TestFailovers` found [a second bug](bugs/tombstone-and-holder-wait-for-each-other.md), and the remainder of the first.
+
 ## Real processes
 
 That simulation has no client, no TCP and no stream states. `failover.TestPairsOfEvents` covers those: it opens idle, active, half-closed and blocked sessions, with and without failover, and draws two events and their delay. The events are a kill, a freeze or SIGTERM of the holder or of a successor, a migration, an aborted one, and an agent's restart. `-first-seed` and `-seeds` select the runs.

@@ -8,7 +8,7 @@
 
 **Fix.** The claim names the predecessor until its first grant, and the agent checks its own verdicts too.
 
-**Left.** An agent of 0.2.0 ignores the field. So does, in effect, a restarted agent that still lacks the verdict.
+**Left.** An agent of 0.2.0 ignores the field. So does, in effect, a next agent that still lacks the verdict, as in seed 400233. `conntrack.TestKnownBugAgentWithoutRecordAndVerdictGrantsALateSuccessor` shows that.
 
 **Cost.** A message has 9 claims of sessions with failover instead of 10.
 

@@ -190,3 +190,17 @@ func TestFullReplayBudgetTrimsTheLargestRecord(t *testing.T) {
 		}
 	}
 }
+
+// docs/known-issues.md has this bug, so the late successor is expected to supersede the gateway that has recovered the session.
+func TestKnownBugAgentWithoutRecordAndVerdictGrantsALateSuccessor(t *testing.T) {
+	recovered := newFailoverTable()
+	recovered.commitRecord(firstSuccessor, recovered.queryRecord(), failoverEpoch)
+	next, claim := &failoverTable{}, recovered.claim
+	claim.Term++
+	late := claim
+	late.Predecessor = lostHolder
+	next.ApplyClaim(secondSuccessor, late.ApplyVerdicts(next.hasVerdict), failoverEpoch, failoverEpoch)
+	if result, _ := next.ApplyClaim(firstSuccessor, claim, failoverEpoch, failoverEpoch); result.Outcome != model.ClaimSuperseded {
+		t.Errorf("the outcome is %v, expected ClaimSuperseded; if the bug is fixed, update the known issues", result.Outcome)
+	}
+}
