@@ -24,6 +24,8 @@ const (
 type brokerBackoff struct {
 	// limit is that of the last wait, which ends at retryAt.
 	limit, retryAt time.Duration
+	// storedRetryAt is 0, or the end of an earlier Client's wait, which replaces retryAt if answers are late.
+	storedRetryAt time.Duration
 	// probeAt is the time of the next probe, if that precedes retryAt.
 	probeAt time.Duration
 	// activeUntil is 0 after a broker's answer.
@@ -82,7 +84,7 @@ func (pacer *pacer) recordBrokerFailure(startedAt time.Duration) {
 		step = stampedeBackoffStep
 	}
 	state.limit, state.expectsStampede = min(max(state.limit+step, outageBackoffStep), maxBrokerBackoff), false
-	state.retryAt = now + rand.N(state.limit)
+	state.retryAt, state.storedRetryAt = now+rand.N(state.limit), 0
 	state.activeUntil = state.retryAt + maxBrokerBackoff
 	state.probeAt = state.retryAt
 	if state.limit > outageBackoffStep && pacer.passesDatagrams.Load() {
@@ -95,6 +97,9 @@ func (pacer *pacer) takeProbe() (delay time.Duration, isDue bool) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
 	state, now := &pacer.brokerBackoff, readClock()
+	if pacer.newestSample.getTimeout(now) >= congestionTimeout {
+		state.retryAt = max(state.retryAt, state.storedRetryAt)
+	}
 	if isDue = now >= state.probeAt && now < state.retryAt; isDue {
 		state.probeAt = now + state.limit/probesPerBackoff
 	}
@@ -105,7 +110,7 @@ func (pacer *pacer) takeProbe() (delay time.Duration, isDue bool) {
 func (pacer *pacer) endBackoffWait() {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	pacer.brokerBackoff.retryAt = min(pacer.brokerBackoff.retryAt, readClock())
+	pacer.brokerBackoff.retryAt, pacer.brokerBackoff.storedRetryAt = min(pacer.brokerBackoff.retryAt, readClock()), 0
 }
 
 // probeBrokers returns the time until its next call, or 0 if a request for tickets may start. A random wait would leave the brokers'

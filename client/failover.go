@@ -135,14 +135,16 @@ func (watch *watch) continueFailover(c *connection, silence *silence, now time.D
 		// A gateway may have recovered the session without an answer, so no earlier search counts.
 		silence.lostAt = now
 	}
+	// A gateway that has reported the session needs only a reattachment, which a failover's connections would delay.
+	mayConnect := !attempt.hasFailed && (!silence.search.wasFound || silence.search.deniedAt != 0)
 	var successor *holder
-	if !attempt.hasFailed && conn.reattachment.cancel == nil && now >= conn.reattachment.retryAt {
+	if mayConnect && conn.reattachment.cancel == nil && now >= conn.reattachment.retryAt {
 		successor = watch.selectSuccessor(conn, isDenied)
 	}
 	if successor != nil {
 		attempt.successorIndex, attempt.connectionCount = attempt.successorIndex+1, attempt.connectionCount+1
 	}
-	silence.isFailingOver = !attempt.hasFailed && (successor != nil || conn.reattachment.cancel != nil || conn.knowsSuccessor())
+	silence.isFailingOver = mayConnect && (successor != nil || conn.reattachment.cancel != nil || conn.knowsSuccessor())
 	silence.defersSearch = false
 	conn.mutex.Unlock()
 	if successor != nil {

@@ -201,3 +201,23 @@ func TestFailoverAsksABrokerThatHasMoved(t *testing.T) {
 		successor.acceptAttach()
 	})
 }
+
+// Without a broker, a failover's connections fail, and their backoff would keep delaying the reattachment.
+func TestFailoverMakesWayForAFoundSession(t *testing.T) {
+	for name, test := range map[string]struct {
+		search        searchState
+		expectedCount int
+	}{"not found": {searchState{}, 1}, "found": {searchState{wasFound: true}, 0}, "denied since": {searchState{wasFound: true, deniedAt: 1}, 1}} {
+		runSubtestInBubble(t, name, func(t *testing.T) {
+			fleet, _ := startFailoverFleet(t, 0)
+			time.Sleep(time.Second)
+			state := &silence{loss: actionResetDead, heardAt: readClock(), search: test.search}
+			(&watch{}).continueFailover(fleet.conn.getConnection(), state, readClock())
+			fleet.conn.mutex.Lock()
+			defer fleet.conn.mutex.Unlock()
+			if count := fleet.conn.failover.attempt.connectionCount; count != test.expectedCount || state.isFailingOver != (count > 0) {
+				t.Errorf("the failover has started %d connections, expected %d; isFailingOver is %t", count, test.expectedCount, state.isFailingOver)
+			}
+		})
+	}
+}

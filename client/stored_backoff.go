@@ -53,10 +53,11 @@ func (client *Client) loadBackoff() {
 	if delay.Abs() > maxBrokerBackoff || stored.Limit <= outageBackoffStep || stored.Limit > maxBrokerBackoff {
 		return
 	}
-	entry.retryAt = now + max(delay, 0)
-	// The probe comes first, so that a stampede that has ended costs one round trip.
+	// The probe comes first, so that a stampede that has ended costs one round trip. It may not pass, so only
+	// its late answer lets the wait take more than half of the dial's time.
+	entry.retryAt = now + min(max(delay, 0), client.options.ConnectTimeout/2)
 	client.options.pacer.adoptBrokerBackoff(brokerBackoff{
-		limit: stored.Limit, retryAt: entry.retryAt, probeAt: now, activeUntil: now + delay + maxBrokerBackoff, route: stored.Route,
+		limit: stored.Limit, retryAt: entry.retryAt, storedRetryAt: now + delay, probeAt: now, activeUntil: now + delay + maxBrokerBackoff, route: stored.Route,
 	})
 }
 

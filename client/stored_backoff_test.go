@@ -18,9 +18,14 @@ func TestBackoffOutlastsItsClient(t *testing.T) {
 		const duration, connectionLimit = time.Hour, 600
 		var connectionCount atomic.Int64
 		options, cluster := Options{FallbackCache: &FallbackCache{}}, newFakeCluster(t)
+		witness := startWitness(t)
+		witness.delay.Store(int64(2 * time.Second))
 		options.FreshBrokerConnection, options.DialContext = true, func(ctx context.Context, network, address string) (net.Conn, error) {
 			if network == "tcp" {
 				connectionCount.Add(1)
+			}
+			if network == "udp" {
+				address = witness.address
 			}
 			return newSlowDialer("tcp", 2*time.Second, 0)(ctx, network, address)
 		}
@@ -103,9 +108,11 @@ func TestStoredBackoffEndsWithAPromptProbe(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		fixture := newBackoffFixture(t)
 		saveLongestBackoff(fixture.startClient())
+		fixture.passesDatagrams.Store(true)
+		fixture.witness.delay.Store(int64(time.Second))
 		_, err := fixture.startClient().Dial(t.Context(), testTarget)
 		expectCode(t, err, CodeIngressUnavailable)
-		fixture.passesDatagrams.Store(true)
+		fixture.witness.delay.Store(0)
 		requireBrokerAnswer(t, fixture.startClient(), minBackoff)
 		fixture.passesDatagrams.Store(false) // The broker's answer has deleted the entry.
 		requireBrokerAnswer(t, fixture.startClient(), minBackoff)
@@ -142,6 +149,18 @@ func TestInvalidStoredBackoffDelaysNoDial(t *testing.T) {
 			}
 			check(t, fixture.cache.replaceEntry(client.computeBackoffKey(), encoded))
 			requireBrokerAnswer(t, client, minBackoff)
+		})
+	}
+}
+
+func TestStoredBackoffLeavesTimeForARequestUnlessTheProbeIsLate(t *testing.T) {
+	for name, passesDatagrams := range map[string]bool{"no UDP": false, "distant": true} {
+		runSubtestInBubble(t, name, func(t *testing.T) {
+			fixture := newBackoffFixture(t)
+			saveLongestBackoff(fixture.startClient())
+			fixture.passesDatagrams.Store(passesDatagrams)
+			fixture.witness.delay.Store(int64(300 * time.Millisecond))
+			requireBrokerAnswer(t, fixture.startClient(), DefaultConnectTimeout/2+time.Second)
 		})
 	}
 }

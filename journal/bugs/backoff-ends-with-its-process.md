@@ -17,7 +17,9 @@ The backoff of a mere silence, and the expectation of a stampede after a gateway
 
 **The simulator** called `DialOnce`, which has no backoff, and ignored a server's retry delay. It now calls `Dial` with a new `Client`, as `ovgate connect` does. `Dial` reports each of its attempts through package `dialtrace`, and each gets its own record, so that a retry hides no refusal from the checks. The route watcher stays off there: a simulated address change is that of a NAT, which no client can see in its routes, and the watcher would only shorten that fault.
 
-**Cost.** Behind a proxy, without UDP, or at a round trip of over 230 ms, no probe ends the wait. A command then waits for up to 30 s from the last failed request of a stampede, and fails if that exceeds its `--connect-timeout`.
+**A regression.** Behind a proxy, without UDP, or at a round trip of over 230 ms, no probe ends the wait. The independent test of this fix saw 6 of 24 such clients fail a command without any request, after the brokers had returned. A stored wait now takes at most half of the connect timeout, unless the probe's answer is at least 0.5 s late (`TestStoredBackoffLeavesTimeForARequestUnlessTheProbeIsLate`).
+
+**Cost.** For up to a minute after a stampede's last failed request, such a command starts up to 5 s late, and any command tries a second broker only after 3 s. At a steady round trip of 0.5 s or more, it can still fail without a request.
 
 **Left.** In a queue of over 4 s, no request sees a sign of a stampede, so the limit falls to 2 s. By arithmetic even the limit of 30 s would not drain that link, because each abandoned connection draws repeated SYN-ACKs and RSTs. The next thing to try is to send no request while probes are late, where datagrams have passed. `client.TestKnownBugDeepQueueOfTheBrokersCausesNoBackoff` shows it.
 

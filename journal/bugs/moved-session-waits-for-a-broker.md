@@ -11,6 +11,8 @@
 - A Redirect frame before the proof is ignored. It would name a holder, which is not checked, and which then gets the failover ticket after a Denied frame.
 - The session's fallback ticket is dropped. The gateway could send `gateway_lost`, and take the reconnect, which needs no broker.
 
+The independent test of this fix found that a session with failover still waited for up to 34 s. Each due attempt went to its failover, which failed for lack of a broker. A failover now starts no connection from a gateway's report of the session until a search denies it (`TestFailoverMakesWayForAFoundSession`).
+
 **Cost.** A key generation for each session, and 64 bytes.
 
 **Left.** A gateway that got the session during the gap, and was removed in the same gap, is trusted if its attacker also blocks the brokers. For the client that is the same as the promised case. A removed gateway on the client's path can also end the session with a Reset frame. A session that returns to a former gateway during the gap still waits for a broker. A new key at each reattachment would end that, but needs a field in the Attach frame and the transfer.
