@@ -10,10 +10,11 @@ const ruleDegraded = "Degraded: the sessions leave a gateway that is cut off fro
 
 // TestDegradedGatewaysKeepPromises cuts one gateway off from the hosts. Its peers and the control nodes still hear it, so it gets no verdict.
 func TestDegradedGatewaysKeepPromises(t *testing.T) {
-	if requireExtendedRun(t); !runInOwnProcess(t) {
+	if !runInOwnProcess(t) {
 		return
 	}
 	s := newScenario("degraded")
+	s.hasUsers = true
 	s.gatewayCount, s.hasTransfers = 4, true
 	s.schedules = []faultSchedule{newSchedule(10*time.Second, gatewayHostCut), newSchedule(8*time.Second, controlKill, networkClientReset)}
 	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleEOF, ruleUpload, ruleSurvival, ruleGuestSurvival, ruleStall, ruleDegraded)
