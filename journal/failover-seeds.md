@@ -12,7 +12,7 @@ Of 5,000 seeds from 100,000 on, seven failed in `TestFailovers` and one in `Test
 | --- | --- | --- | --- |
 | 101399, 102182, 103213, 104177 | A session returns to an earlier term | Every gateway that knew the last term had died, and the agent had lost its record. A tombstone found no holder and reset the guest, at the only term that it could know. | Such a claim is allowed if it is for a reset, the agent has no verified fence, the last holder is dead, and no live gateway has the session. |
 | 101671, 104002 | A guest is reset before the failover's timeout | The holder had ended the session itself, its RST was lost, and it died within 50 ms of its denial. The checker noticed a denial only at its next poll. | A session that its holder has ended has no right to a failover. |
-| 102099 | The guest receives an earlier holder's packet | The last holder had died, all gateways had denied the session, and late packets of its first gateway arrived. Without a fence, the agent cannot tell those from a new session's. | They are allowed if no live gateway has the session, as after the loss of the record. |
+| 102099 | The guest receives an earlier holder's packet | The last holder's successor had died without a grant, all gateways had denied the session, and late packets of its first gateway arrived. Without a fence, the agent cannot tell those from a new session's. | They are allowed if no live gateway has the session, the agent has the verdicts of those that had it, and no failover can follow. |
 
 No change of the checker draws a random number, so each seed keeps its events.
 

@@ -289,7 +289,7 @@ func (s *transferSimulation) deliverSegment(gateway *adopter, session *transferr
 		return
 	}
 	if socket != nil && !socket.isAbandoned && (socket.hasRecord || isForeign && socket == session) {
-		isLost := (flags == header.TCPFlagRst || !isForeign) && s.findGatewayOf(socket, sessiontransfer.Held, sessiontransfer.Frozen, sessiontransfer.Committed) == nil
+		isLost := (flags == header.TCPFlagRst || !isForeign && s.mayEndFence(socket)) && s.findGatewayOf(socket, sessiontransfer.Held, sessiontransfer.Frozen, sessiontransfer.Committed) == nil
 		s.require(gateway == socket.holder || isLost, "the guest receives %q of incarnation %d on session %d, which incarnation %d holds", flags, gateway.id, socket.id, socket.holder.id)
 	}
 	vm.table.TrackInbound(key, gateway.id, flags)
