@@ -228,3 +228,32 @@ Two independent readings, of the tests that changed from 6c02e495 to db2e2a3a. T
 | `drain.yaml` had lost its limit on refusals, and gained retries. | The limit is back, and no attempt of that phase was refused in six runs. Without the retries, three of those runs, of 0.2.0 and of the present code, lacked one or two of the first 250 sessions. Three of four gateways begin to drain as those open, which is the probable cause, so the retries stay. |
 
 Two remain: the run's end does not abort a plain TCP client's blocked upload, and the benchmark deletes no network device during a stall.
+
+## Twelfth review
+
+By reading, of every changed or deleted line of a test, checker, workload and the simulator from 9629b935 to db619c59. The reviewer wrote none of them.
+
+| Change | As strict | Reason |
+| --- | --- | --- |
+| The simulator's users call `Dial` (91fed54b) | **The limits are, the load is not** | Each attempt is still recorded and checked. But a refused user now waits for `Dial`'s backoff and the server's retry delay, so `immediate_fraction` applies only after a reset or a failed dial. A first attempt's 7 s also omit the handshakes, so a slow one can succeed where it counted as a refusal. That is how `ovgate connect` behaves. It is also half of the change that [the rehearsal](fleet-scale.md) had rejected as a softer workload, and no workload now has users that repeat `DialOnce`. Reconnect times and refusal fractions from before and after are not comparable. |
+| The transfer simulation allows any late packet of a session's first gateway once no live gateway has the session (a3b2028f, 705d69d2) | **No, and narrowed since** | It also accepted a fence that had ended before the holder's verdict, or while a failover could follow. It now needs both to be over. In the seed, the fence's holder was a live tombstone, and its successor had died without a grant. |
+| It allows an earlier term for a reset, and a failover's end after the holder's own RST (9c24452d) | Looser, and right | The first needs an orphan's claim, no record, a dead holder and no live gateway with the session. The second is a session that its client has ended. |
+| The simulator calls `PrepareDevice` before the pause (2623a28b) | Easier, and documented | That is the call's documented use, and `Pause` and `Resume` still count as stall. No run now measures the stall of a hypervisor that has its device only within the pause. |
+| A cluster without breakpoints has no proxy (b6537cf3) | Yes | The proxy was the recorder's delay, not the product's. But the entry for the two stalls of `TestRestartedAgentsKeepPromises` was deleted on an inference: that run's details were lost. |
+| A failover has 2 s from the logged verdict (6a169aad, d35fdab4) | Stricter | The start is never later than P3's 5 s, so no deadline is later than the former 7 s. d35fdab4 skips only the verdict of an incarnation that was replaced before the loss. After an outage of the control plane, 7 s apply as before. |
+| The other changes of `failover_test.go` and `rules_test.go` | Stricter | Three excuses are gone or narrower, and three rules are new. |
+| `TestPlacementEndsOnlyASessionThatIsAheadOfItsHost` lost four cases | Only with timestamps | They tested `GuestExit`, which is deleted. Without timestamps, a return to a host whose process has exited resets sessions again. |
+| `TestLateWindowStepEndsTheShortInterval` is replaced by three tests | Yes | The short interval now lasts, and a reserve bounds it for 24 h. |
+| `TestPacingDelayOfALinuxGuestIsReported` has a pause of 0.9 s | Yes | The longer pause no longer stalls, and is now a regular case. |
+| `TestOnlyTheFirstRetriesIgnoreALongTimeout`, the slow accept, the flood and the session limit | Yes, or stricter | Each is exact for a new rule, or restores a check of the tenth review. |
+| Three Go tests and twelve scripts of known bugs are removed | Yes | Each names a regular test in its bug's entry, and those exist. Two bugs are only narrower, and keep an expected failure: the ICMP errors, and the trailing dot. `TestClientWithoutASuccessorStaysAndIsReported` asserts the old behavior as a limit. |
+
+| New limit | Proof |
+| --- | --- |
+| A guest that only writes after its client's close | [Yes](bugs/forward-discards-without-limit.md), after two attempts that lost uploads. |
+| A vanished published client's guest is reset late | [Yes](bugs/vanished-published-client-is-reset-late.md). |
+| A client without a reachable successor stays | [Yes](bugs/drain-hides-an-unready-client.md): any move loses the session. |
+| A rollback that looks like a retransmission | **No.** [The argument](guest-lineage.md#what-cannot-be-decided) covers only the headers, and says that the payload differs. A checksum of the stream was rejected for its cost, and not built. It gives wrong bytes, so it is a known issue again. |
+| A migration back of a guest without timestamps is reset | **No.** It rests on the same argument, and 0.2.0 kept those sessions. It is a known issue again. |
+
+The tests that lost lines between 0.2.0 and 6c02e495 were read again, and none is weaker than its product's documented rule. Plain `ssh` no longer shares connections, a silent client sends fewer queries, and `connect` waits for a guest without D-SACK. The checker now counts a reset after the verification too.
