@@ -1,0 +1,26 @@
+package tcp
+
+import (
+	"bytes"
+	"encoding/binary"
+	"testing"
+	"time"
+)
+
+// docs/known-issues.md has this bug, so the test expects the wrong result.
+
+// The discarded copy has sent ten zeros as its last flight. The earlier copy sends other bytes in their place.
+func TestKnownBugRewrittenLastFlightPassesTheLineageCheck(t *testing.T) {
+	s, guest := startLineageScript(t)
+	earlier := guest
+	guest.exchangeData(s)
+	s.CheckLineage(strictCheck, s.now)
+	s.Resume(s.now)
+	s.now += 10 * time.Millisecond
+	options, payload := encodeTimestamp(uint32(s.now/time.Millisecond)), bytes.Repeat([]byte{'x'}, 20)
+	binary.BigEndian.PutUint32(options[8:], earlier.recent)
+	s.inject(ack, earlier.sent, earlier.received, payload, options)
+	if expected := append(make([]byte, 20), payload[10:]...); s.IsRolledBack() || !bytes.Equal(s.received, expected) {
+		t.Errorf("received is %q, expected the bytes of both copies %q; if the bug is fixed, update the known issues", s.received, expected)
+	}
+}
