@@ -127,3 +127,15 @@ The changes are [polls that see a deep queue](bugs/deep-queue-stays-full.md), [a
 | 760 users, outage of 5 s | 8, 11, 20 s | 6, 8, 9 s | 12, 8, 8 s; with two prompt rounds 11 and 21 s |
 
 The run of 12 s had a gateway that became degraded during the recovery, and moved its sessions over the full links.
+
+Two later versions had one run of each case:
+
+| Case | Goal | Result |
+| --- | --- | --- |
+| 760 users, outage of 5 s | 6 s | 8, 7 s |
+| 300 users, outage of 5 s, one uplink | 3 s | 2.5, 2.5 s |
+| 1,000 users, reset by a NAT | None lost, 3.5 s | None lost, 3.5, 2.5 s |
+| 1,000 failovers, one uplink | 11 s | None lost, 11.6, 9.7 s |
+| 5,000 failovers, one core | None lost | None lost, 21 s (one earlier version) |
+| 1,500 dials, fresh connections | 20 s | 23 s (the first version only) |
+| A zone's loss, and a further gateway's | 45 s | 49 and 50 s (two earlier versions). No session of a live gateway was lost in the first, and all resets took under 4.5 s. |

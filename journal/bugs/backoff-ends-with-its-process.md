@@ -12,7 +12,7 @@ The backoff of a mere silence, and the expectation of a stampede after a gateway
 
 | Queue | Before | After |
 | --- | --- | --- |
-| 2 s | 75 s | 40 s |
+| 2 s | 75 s | 40 s, and 31 s with the change below |
 | 10 s | | None had reconnected after 90 s |
 
 **The simulator** called `DialOnce`, which has no backoff, and ignored a server's retry delay. It now calls `Dial` with a new `Client`, as `ovgate connect` does. `Dial` reports each of its attempts through package `dialtrace`, and each gets its own record, so that a retry hides no refusal from the checks. The route watcher stays off there: a simulated address change is that of a NAT, which no client can see in its routes, and the watcher would only shorten that fault.
