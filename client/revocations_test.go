@@ -221,3 +221,13 @@ func TestFailoverMakesWayForAFoundSession(t *testing.T) {
 		})
 	}
 }
+
+func TestGatewayThatMayBeRemovedCannotReplaceTheFailoverTicket(t *testing.T) {
+	for state, expectsTicket := range map[connectionState]bool{stateAttaching: false, stateReady: true} {
+		c := &connection{session: &Conn{failover: &failover{}}, state: state, mayBeRemoved: true}
+		_, err := c.applyFrame(frame.Frame{Type: frame.TypeFailoverTicket})
+		if check(t, err); (c.session.failover.ticket != nil) != expectsTicket {
+			t.Errorf("a connection in state %d has set the ticket %v, expected one: %t", state, c.session.failover.ticket, expectsTicket)
+		}
+	}
+}

@@ -8,7 +8,7 @@
 
 - Each session has its own key. With one for each `Client`, the gateway of any other session could give the proof.
 - A gateway that the session has left, or that has seen its failover ticket, knows the key and still needs the broker's answer. So does any gateway after an announced removal, and any failover.
-- A Redirect frame before the proof is ignored. It would name a holder, which is not checked, and which then gets the failover ticket after a Denied frame.
+- A Redirect frame before the proof is ignored. It would name a holder, which is not checked, and which then gets the failover ticket after a Denied frame. So is a FailoverTicket frame, which would void the session's failover.
 - The session's fallback ticket is dropped. The gateway could send `gateway_lost`, and take the reconnect, which needs no broker.
 
 The independent test of this fix found that a session with failover still waited for up to 34 s. Each due attempt went to its failover, which failed for lack of a broker. A failover now starts no connection from a gateway's report of the session until a search denies it (`TestFailoverMakesWayForAFoundSession`).
