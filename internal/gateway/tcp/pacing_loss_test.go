@@ -277,9 +277,12 @@ func TestPacingDelayOfALinuxGuestIsReported(t *testing.T) {
 	t.Parallel()
 	c := lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: 900 * time.Millisecond, disabledOptions: []string{"tcp_sack"}}
 	g := c.startGuest(t)
-	g.inputInterval = 20 * time.Millisecond
+	g.inputInterval, g.path.hasSmallWindow = 20*time.Millisecond, false
 	stall := c.measureStall(g)
 	t.Logf("stall: %s, pacing delay: %s", stall, g.pacingDelay)
+	if g.path.hasSmallWindow {
+		t.Skip("waits for a CPU have lengthened the outage, so the gateway has prevented the pacing delay, and the guest has waited for its persist timer")
+	}
 	if stall < c.pause/2 {
 		t.Skipf("the reply ended after %s; the fault depends on BBR's bandwidth samples, and did not show", stall)
 	}
