@@ -73,3 +73,13 @@ func TestKnownBugFourTenantsTakeEveryDefaultListener(t *testing.T) {
 		t.Errorf("another tenant's first publication returned %v, expected a refusal; if the bug is fixed, update the known issues", err)
 	}
 }
+
+func TestKnownBugLeftoverDefinitionOnTheInventorysHostTakesOverAVM(t *testing.T) {
+	test := newDomainTest(t)
+	id := GetVMID(test.reportDomain("a", newRunReport(1)).Location)
+	test.restoreStore()
+	test.confirmRestore("b", running) // The domain has migrated from there since the export, and its host has yet to report.
+	if _, err := test.transaction.ReportDomain("b", newRunReport(2)); err != nil || test.requireVM(running, "b") == id {
+		t.Errorf("the second start returned %v, expected it to replace the running domain; if the bug is fixed, update the known issues", err)
+	}
+}
