@@ -52,14 +52,6 @@ func getRetransmissionTimeout(socket net.Conn) time.Duration {
 	return 0
 }
 
-// getUnacknowledgedAge returns the time since socket has last sent or repeated bytes, or 0 if all are acknowledged.
-func getUnacknowledgedAge(socket net.Conn) time.Duration {
-	if info := readTCPInfo(socket); info.Unacked > 0 {
-		return time.Duration(info.Last_data_sent) * time.Millisecond
-	}
-	return 0
-}
-
 // getRoundTrip returns the kernel's estimate for socket, or 0.
 func getRoundTrip(socket net.Conn) time.Duration {
 	return time.Duration(readTCPInfo(socket).Rtt) * time.Microsecond

@@ -15,6 +15,4 @@ func countTimeouts(net.Conn) int { return 0 }
 
 func getRetransmissionTimeout(net.Conn) time.Duration { return 0 }
 
-func getUnacknowledgedAge(net.Conn) time.Duration { return 0 }
-
 func getRoundTrip(net.Conn) time.Duration { return 0 }

@@ -25,7 +25,7 @@
 | A longer wait for the answer to an Attach frame | Built and removed. A connection is replaced only after the answer to a later poll, which in a FIFO follows the Attach frame's. |
 | One socket with a query ID in each answer | Nodes of 0.2.0 would not return the ID, and a shared socket keeps the previous source address. Not built. |
 
-**The last sessions.** With the later fixes, the last of 400 continued after 42 and 53 s, and the last of 560 behind a FIFO of 6,000 after 28 s. One of them heard Heartbeat frames, while its upload waited for a retransmission timeout of 35 s. A Heartbeat frame now makes a connection silent if its upload has waited for 2.5 s (`failures.TestSessionReplacesAConnectionWhoseUploadWaits`). That did not shorten the runs, which took 51, 58 and 59 s. In the last, neither end of any client's connection waited for a timer, so its two last sessions probably waited between gateway and guest. That was not traced.
+**The last sessions.** With the later fixes, the last of 400 continued after 42 and 53 s, and the last of 560 behind a FIFO of 6,000 after 28 s. One of them heard Heartbeat frames, while its upload waited for a retransmission timeout of 35 s. We let a Heartbeat frame make a connection silent if its upload had waited for 2.5 s. That did not shorten the runs, which took 51, 58 and 59 s. In the last, neither end of any client's connection waited for a timer, so its two last sessions probably waited between gateway and guest. That was not traced. The rule is undone: its independent test found that a round trip of 3 to 5 s met it too, so a healthy session sent up to six times the packets (`failures.TestKnownBugHeartbeatsHideAnUploadThatWaits`).
 
 **A regression.** The independent test of this fix stalled a link that kept its first few packets and dropped the rest. The first poll's answer then looked like a queue of 12 s, and 8 of 60 sessions continued over 8 s after the link's return. An answer beyond 4 s that follows no late one now causes one further poll at once (`TestPollThatAnOutageHasKeptDelaysNoRecovery`).
 
