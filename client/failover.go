@@ -136,7 +136,7 @@ func (watch *watch) continueFailover(c *connection, silence *silence, now time.D
 		silence.lostAt = now
 	}
 	// A gateway that has reported the session needs only a reattachment, which a failover's connections would delay.
-	mayConnect := !attempt.hasFailed && (!silence.search.wasFound || silence.search.deniedAt != 0)
+	mayConnect := !attempt.hasFailed && !silence.search.isFound
 	var successor *holder
 	if mayConnect && conn.reattachment.cancel == nil && now >= conn.reattachment.retryAt {
 		successor = watch.selectSuccessor(conn, isDenied)

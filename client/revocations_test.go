@@ -207,7 +207,7 @@ func TestFailoverMakesWayForAFoundSession(t *testing.T) {
 	for name, test := range map[string]struct {
 		search        searchState
 		expectedCount int
-	}{"not found": {searchState{}, 1}, "found": {searchState{wasFound: true}, 0}, "denied since": {searchState{wasFound: true, deniedAt: 1}, 1}} {
+	}{"not found": {searchState{}, 1}, "found": {searchState{isFound: true, wasFound: true}, 0}, "no longer found": {searchState{wasFound: true}, 1}} {
 		runSubtestInBubble(t, name, func(t *testing.T) {
 			fleet, _ := startFailoverFleet(t, 0)
 			time.Sleep(time.Second)

@@ -39,7 +39,8 @@ const (
 type searchState struct {
 	// startedAt is the start of the last round, and deniedAt that of the last one that has denied the session.
 	startedAt, deniedAt time.Duration
-	wasFound            bool
+	// isFound lasts from a gateway's report of the session until a round ends without one. wasFound stays set.
+	isFound, wasFound bool
 }
 
 // searcher runs the successive rounds for the sessions of one holder. It belongs to one goroutine.
@@ -134,17 +135,19 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 			// Nothing answers there, and an empty list would wait for it until queryInterval.
 			seeds = slices.DeleteFunc(seeds, func(seed string) bool { return seed == watch.endpoint })
 		}
+		found := make([]bool, len(ids)) // The monitor's mutex guards it.
 		denied := search.runRound(ctx, query, seeds, ids, func(index int, gateway *ovgatev1.GatewayAddress) {
 			monitor.mutex.Lock()
 			defer monitor.mutex.Unlock()
-			silences[index].search.wasFound, silences[index].search.deniedAt = true, 0
+			state := &silences[index].search
+			found[index], state.isFound, state.wasFound, state.deniedAt = true, true, true, 0
 			if c := connections[index]; watch.isHolderOf(c.session) {
 				c.startReattachment(newCandidate(gateway))
 			}
 		})
 		monitor.mutex.Lock()
 		for index, silence := range silences {
-			if denied[index] {
+			if silence.search.isFound = found[index]; denied[index] {
 				silence.search.deniedAt = startedAt
 			}
 		}

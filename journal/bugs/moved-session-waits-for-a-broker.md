@@ -13,6 +13,8 @@
 
 The independent test of this fix found that a session with failover still waited for up to 34 s. Each due attempt went to its failover, which failed for lack of a broker. A failover now starts no connection from a gateway's report of the session until a search denies it (`TestFailoverMakesWayForAFoundSession`).
 
+A search that has found the session also holds back a failover, which would need the broker. At first that lasted until every gateway had denied the session. The independent test of that change found sessions that hung, because the gateway with the session had died and another was unreachable. It now ends with the first round that does not find the session (`TestFailoverMakesWayForAFoundSession`).
+
 **Cost.** A key generation for each session, and 64 bytes.
 
 **Left.** A gateway that got the session during the gap, and was removed in the same gap, is trusted if its attacker also blocks the brokers. For the client that is the same as the promised case. A removed gateway on the client's path can also end the session with a Reset frame. A session that returns to a former gateway during the gap still waits for a broker. A new key at each reattachment would end that, but needs a field in the Attach frame and the transfer.
