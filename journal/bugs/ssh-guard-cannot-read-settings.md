@@ -18,7 +18,7 @@ That test also found an unprivileged proxy below a container's first process, wh
 
 The query also failed for a relative `-F` if the `ProxyCommand` had changed the directory. On Linux it now runs in the client's directory for such a path. It does not for other paths, because a user may be unable to enter the directory that ssh has inherited.
 
-The independent test of these two changes found a regression in each. A library's process that has called `setuid` is unreadable too, and was refused, so only an ancestor of another user counts. And the query ran with `PWD=/proc/PID/cwd`, which a `Match exec` can read, so the guard missed a `ControlPath`. It now changes the directory only if that differs, and to its real path.
+The independent test of these two changes found a regression in each. A library's process that has called `setuid` is unreadable too, and is refused. To count only an ancestor of another user ended that, but the next test then reached the wrong tenant below dropped capabilities, a user namespace or an entrypoint that calls `setuid`. So the refusal stays. And the query ran with `PWD=/proc/PID/cwd`, which a `Match exec` can read, so the guard missed a `ControlPath`. It now changes the directory only if that differs, and to its real path.
 
 **What remains.** From reading: `Include /dev/stdin`, a file that changes between the two evaluations, and a wrapper that copies the stream into another pipe inside the namespace.
 

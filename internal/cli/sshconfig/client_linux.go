@@ -59,7 +59,7 @@ func hasUnreachableClient() bool {
 
 // IsClientHidden reports whether stdin is a pipe or a socket that may lead to a client which FindClient cannot find:
 // an unreachable ancestor is one, or the first process of this PID namespace, or one that has entered it, has passed stdin down.
-// In a container, stdin from an unreadable ancestor of another user may be such a one.
+// In a container, stdin from an unreadable ancestor may be such a one.
 func IsClientHidden() bool {
 	stdin, err := os.Stdin.Stat()
 	if err != nil || stdin.Mode()&(os.ModeNamedPipe|os.ModeSocket) == 0 {
@@ -72,18 +72,12 @@ func IsClientHidden() bool {
 	isInherited := true
 	for ancestor.parentID != 0 {
 		if ancestor, err = readProcess(ancestor.parentID); err != nil {
-			return isInherited && !isInitialPIDNamespace() && !isOwnProcess(ancestor.id)
+			return isInherited && !isInitialPIDNamespace()
 		}
 		inherited, err := os.Stat(fmt.Sprintf("/proc/%d/fd/0", ancestor.id))
 		isInherited = err == nil && os.SameFile(stdin, inherited)
 	}
 	return isInherited
-}
-
-// isOwnProcess also recognizes a process that has called setuid, which makes its other files in /proc unreadable.
-func isOwnProcess(id int) bool {
-	var status syscall.Stat_t
-	return syscall.Stat(fmt.Sprint("/proc/", id), &status) == nil && int(status.Uid) == os.Geteuid()
 }
 
 func isInitialPIDNamespace() bool {
