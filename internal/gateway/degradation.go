@@ -189,7 +189,7 @@ func (monitor *healthMonitor) measureUnderlay(input *health.Input) {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	state.targets, input.UnderlayLossPercent = targets, state.prober.GetLossPercent()
-	input.IsSaturated, input.HasLastingQueue, input.WasRecentlySaturated = state.prober.IsSaturated(), state.prober.HasLastingQueue(), state.prober.WasRecentlySaturated()
+	input.IsSaturated, input.WasRecentlySaturated = state.prober.IsSaturated(), state.prober.WasRecentlySaturated()
 	state.prober.ReviewPeers(input.Peers, monitor.getTime())
 }
 

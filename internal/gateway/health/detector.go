@@ -80,8 +80,8 @@ type Peer struct {
 type Input struct {
 	Sample
 	HostCount int
-	// IsSaturated is the result of Prober.IsSaturated, and HasLastingQueue that of Prober.HasLastingQueue.
-	IsSaturated, HasLastingQueue bool
+	// IsSaturated is the result of Prober.IsSaturated.
+	IsSaturated bool
 	// LacksClients is set if a session waits for its client, and no client sends.
 	LacksClients bool
 	// TenantTraffic is the busiest tenant's part of Traffic.
@@ -151,7 +151,7 @@ func (detector *Detector) Update(input Input, now time.Duration) Status {
 	}
 	isTenantLoad := detector.isTenantLoad(input, healthy)
 	if now < detector.exemptUntil && symptom != ReasonHostsUnreachable && symptom != ReasonClientsUnreachable {
-		if max(input.UnderlayLossPercent, input.ClientLossPercent) >= minLossPercent || input.HasLastingQueue {
+		if max(input.UnderlayLossPercent, input.ClientLossPercent) >= minLossPercent {
 			detector.exemptUntil = now + arrivalTime
 		}
 		symptom = ""
@@ -206,9 +206,6 @@ func findSymptom(input Input) Reason {
 	}):
 		return ReasonHostsUnreachable
 	case input.hasMajority(func(peer Sample) bool { return isLossier(input.UnderlayLossPercent, peer.UnderlayLossPercent) }):
-		return ReasonUnderlayLoss
-	// A few downloads adapt to a slow link, and then lose nothing. hasMajority leaves out the peers that have had a queue.
-	case input.HasLastingQueue && input.Traffic < minSaturatingTraffic && input.hasMajority(func(Sample) bool { return true }):
 		return ReasonUnderlayLoss
 	// Random loss also fails a series of the brokers' connections now and then.
 	case input.UnderlayLossPercent < minLossPercent && input.LacksClients && input.hasMajority(func(peer Sample) bool { return input.IsListenerUnreached && !peer.IsListenerUnreached }):

@@ -54,8 +54,6 @@ type Prober struct {
 	levelDelay, levelSince time.Duration
 	// saturatedAt is 0, or the end of the last lossWindow that showed a queue.
 	saturatedAt time.Duration
-	// queuedWindowCount is the number of consecutive lossWindows, up to the last, that showed a queue.
-	queuedWindowCount int
 }
 
 // StartRound returns the number of probes to send now.
@@ -65,7 +63,7 @@ func (prober *Prober) StartRound(now time.Duration) int {
 		for index := prober.reviewedCount; index < len(prober.probes); index++ {
 			prober.probes[index].isAnswered = true
 		}
-		prober.delayWindowStart, prober.lowestDelay, prober.queuedWindowCount = now, 0, 0
+		prober.delayWindowStart, prober.lowestDelay = now, 0
 	}
 	prober.lastRound = now
 	prober.reviewDelay(now)
@@ -94,8 +92,6 @@ func (prober *Prober) reviewDelay(now time.Duration) {
 	if now-prober.delayWindowStart < lossWindow {
 		return
 	}
-	previousCount := prober.queuedWindowCount
-	prober.queuedWindowCount = 0
 	if delay := prober.lowestDelay; delay != 0 {
 		base := min(cmp.Or(prober.baseDelay, delay), delay)
 		if (delay - prober.levelDelay).Abs() > delay/levelDelayDivisor {
@@ -104,7 +100,7 @@ func (prober *Prober) reviewDelay(now time.Duration) {
 			base = delay
 		}
 		if prober.baseDelay = base + (delay-base)/baseDelayDivisor; delay-base >= minQueueDelay {
-			prober.saturatedAt, prober.queuedWindowCount = now, previousCount+1
+			prober.saturatedAt = now
 		}
 	}
 	prober.delayWindowStart, prober.lowestDelay = now, 0
@@ -112,11 +108,6 @@ func (prober *Prober) reviewDelay(now time.Duration) {
 
 // IsSaturated reports whether the link has a standing queue, which delays the answers of all targets.
 func (prober *Prober) IsSaturated() bool { return prober.wasSaturatedWithin(saturationTime) }
-
-// HasLastingQueue reports whether it has had one without a gap for saturationTime, after which a level delay has become the base.
-func (prober *Prober) HasLastingQueue() bool {
-	return time.Duration(prober.queuedWindowCount)*lossWindow >= saturationTime
-}
 
 // WasRecentlySaturated reports whether it had one within saturationMemory.
 func (prober *Prober) WasRecentlySaturated() bool { return prober.wasSaturatedWithin(saturationMemory) }
