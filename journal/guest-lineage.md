@@ -50,3 +50,10 @@ Let the discarded copy send n bytes with the echo that the earlier copy has too,
 ## What remains
 
 Four pairs of moves without an offer and without a gap, on a path that reorders, reset 1 of 18 sessions. The probable cause is a window that the repair of the guest's timers had shrunk. A state file that is restored and attached on the VM's own host changes no location, and looks like an agent's restart. Only the agent knows that the process is new, and no location has a field for that yet. A transfer's snapshot has no location, so a successor does not check a placement that falls between the freeze and the adoption. A restore within one process, such as `loadvm`, is no move, and splices a stream in the tester's script. Only SND.NXT shows that script's loss, so every pause would have to end with the strict check, whose false resets would then follow a plain `stop` and `cont`. That was not built. A stateful firewall in the earlier copy can drop every probe, and the session then ends at the host timeout.
+
+## Finds in the sample's check
+
+The independent test of the sample found two bugs.
+
+- A segment from before the sample passed the check, because a true successor repeats only that until it gets an ACK. But so does the earlier copy, and 7 of 8 downloads were spliced. Such a segment now fails the check (`TestSegmentFromBeforeTheSamplePassesNoCheck`), which also resets a true successor that has missed the ACKs on both hosts. To acknowledge only up to the sample, and keep checking, would spare it. That was not built.
+- A guest takes the ACK number of a segment beyond a hole, but not its timestamp. It then has an old echo and never retransmits the sample, so its session hangs until the host timeout. That is open.

@@ -158,10 +158,9 @@ func (l *lineage) passesSampleCheck(in *incoming) bool {
 		offset := in.sequence.Size(start)
 		l.isRolledBack = crc32.ChecksumIEEE(in.payload[offset:offset+l.sample.size]) != l.sample.checksum
 		return !l.isRolledBack
-	case in.sequence == start:
-		l.isRolledBack = true
 	default:
-		return true // The guest repeats only this earlier segment until it gets an ACK.
+		// Both copies have the bytes before the sample, and the guest repeats only those until it gets an ACK.
+		l.isRolledBack = true
 	}
 	return false
 }

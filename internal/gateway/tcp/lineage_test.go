@@ -174,6 +174,23 @@ func TestGuestWithoutItsFirstAckMustRetransmitTheSameBytes(t *testing.T) {
 	}
 }
 
+func TestSegmentFromBeforeTheSamplePassesNoCheck(t *testing.T) {
+	for _, check := range []ovgatev1.LineageCheck{firstAckCheck, strictCheck} {
+		s, guest := startLineageScript(t)
+		moved := guest
+		moved.sendBytes(s, "common")
+		s.now += time.Second
+		s.Resume(s.now)
+		s.BeginCopy()
+		moved.sendBytes(s, "first")
+		s.CheckLineage(check, s.now)
+		s.Resume(s.now)
+		if guest.sendBytes(s, "common"); !s.IsRolledBack() {
+			t.Errorf("%s: a segment that both copies have has not ended the connection", check)
+		}
+	}
+}
+
 func TestGuestThatHasHeardItsResumeNeedsNoLaterAck(t *testing.T) {
 	s, guest := startLineageScript(t)
 	s.now += time.Second
