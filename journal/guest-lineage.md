@@ -49,4 +49,4 @@ Let the discarded copy send n bytes with the echo that the earlier copy has too,
 
 ## What remains
 
-Four pairs of moves without an offer and without a gap, on a path that reorders, reset 1 of 18 sessions. The probable cause is a window that the repair of the guest's timers had shrunk. A state file that is restored and attached on the VM's own host changes no location, and looks like an agent's restart. Only the agent knows that the process is new, and no location has a field for that yet. A transfer's snapshot has no location, so a successor does not check a placement that falls between the freeze and the adoption. A restore within one process, such as `loadvm`, is no move, and splices a stream in the tester's script. Only SND.NXT shows that script's loss, so every pause would have to end with the strict check, whose false resets would then follow a plain `stop` and `cont`. That was not built. A stateful firewall in the earlier copy can drop every probe, and the session then ends at the host timeout.
+Four pairs of moves without an offer and without a gap, on a path that reorders, reset 1 of 18 sessions. The probable cause is a window that the repair of the guest's timers had shrunk. A transfer's snapshot has no location, so a successor does not check a placement that falls between the freeze and the adoption. A restore on the guest's own host is no move, and has [rules of its own](bugs/restore-on-the-same-host-splices-a-stream.md). A stateful firewall in the earlier copy can drop every probe, and the session then ends at the host timeout.

@@ -66,6 +66,15 @@ func (r *route) checkLineages(next model.Location, now time.Duration) {
 	}
 }
 
+// requestBareAcks follows the end of a pause on the guest's own host, which is all that an agent sees of QEMU's loadvm.
+func (r *route) requestBareAcks() {
+	for _, leg := range r.legs {
+		if leg.isRelaying() && !leg.isSuspended {
+			leg.conn.RequestBareAck()
+		}
+	}
+}
+
 // recordDeparture precedes the change of r.location to next.
 func (r *route) recordDeparture(next model.Location) {
 	switch {

@@ -20,7 +20,7 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 	if c.state == stateClosed || !c.parseSegment(packet, &in) {
 		return
 	}
-	if c.IsCheckingLineage() {
+	if c.detectRestore(&in, now); c.IsCheckingLineage() {
 		c.inputCheckedSegment(&in, now)
 	} else {
 		c.inputSegment(&in, now)

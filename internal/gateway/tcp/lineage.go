@@ -48,6 +48,12 @@ type lineage struct {
 	attemptCount                  uint8
 	// probeAt is the time of the check's next attempt. It is 0 while the owner has paused the connection.
 	probeAt time.Duration
+	// guestTimestamp is the newest TSval of the guest's data, on the guest's clock.
+	guestTimestamp uint32
+	// isWindowUnshrunk is set while this Conn has sent every window of the connection, and has never lowered the edge.
+	isWindowUnshrunk bool
+	// awaitsBareAck lasts from RequestBareAck until a segment shows the guest's SND.NXT.
+	awaitsBareAck bool
 }
 
 // isEchoOlder reports whether the timestamp left precedes right, if both are set and less than 49 days old at current.
@@ -63,6 +69,9 @@ func (c *Conn) recordLineage(in *incoming, now time.Duration) {
 	l, current := &c.lineage, c.timestamps.read(now)
 	if len(in.payload) > 0 && c.receive.next.LessThan(in.getPayloadEnd()) || in.flags.Contains(header.TCPFlagFin) && !c.receive.hasFin {
 		l.dataTimestamp = current
+		if l.guestTimestamp == 0 || subtractTimestamps(in.timestamp, l.guestTimestamp) > 0 {
+			l.guestTimestamp = in.timestamp
+		}
 		if data := in.payload[:min(len(in.payload), maxSampleSize)]; l.isCopyNew && len(data) > 0 {
 			l.expectedEcho, l.isCopyNew = l.resumeTimestamp, false
 			if c.isPaused {
@@ -133,13 +142,11 @@ func (c *Conn) passesLineageCheck(in *incoming, now time.Duration) bool {
 	if in.flags.Contains(header.TCPFlagFin) {
 		end++
 	}
-	isBehind, isStrict := c.isOutdated(in, now), l.check == ovgatev1.LineageCheck_LINEAGE_CHECK_STRICT
+	isBehind, isStrict := c.isOutdated(in, now) || c.precedesLastData(in, now), l.check == ovgatev1.LineageCheck_LINEAGE_CHECK_STRICT
 	if !isBehind && l.check >= ovgatev1.LineageCheck_LINEAGE_CHECK_FIRST_ACK && isEchoOlder(in.timestampEcho, l.expectedEcho, c.timestamps.read(now)) {
 		return l.passesSampleCheck(in)
 	}
-	if c.receive.isGuestBacklogged {
-		next -= WindowUnit // Linux lowers a bare ACK's sequence number to the window's edge, which the scale rounds down.
-	}
+	next = c.getLeastAckSequence()
 	// Only a bare ACK shows SND.NXT, or one less in a probe. Data may also be an agent's copy of an old segment.
 	// A lenient check also allows for a late ACK: its evidence lasts, and a true successor would have answered a probe meanwhile.
 	mayBeLate := l.check == ovgatev1.LineageCheck_LINEAGE_CHECK_LENIENT && l.attemptCount <= farProbeAttempt

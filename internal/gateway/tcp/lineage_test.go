@@ -19,6 +19,8 @@ type guestCopy struct {
 	sent, received int
 	// recent is TS.Recent.
 	recent uint32
+	// lostTime is the distance by which the guest's clock is behind the script's.
+	lostTime time.Duration
 }
 
 // sendData sends size bytes, or a bare ACK, 10 ms after the previous event.
@@ -26,7 +28,7 @@ func (guest *guestCopy) sendData(s *script, size int) { guest.sendBytes(s, strin
 
 func (guest *guestCopy) sendBytes(s *script, data string) {
 	s.now += 10 * time.Millisecond
-	options := encodeTimestamp(uint32(s.now / time.Millisecond))
+	options := encodeTimestamp(uint32((s.now - guest.lostTime) / time.Millisecond))
 	binary.BigEndian.PutUint32(options[8:], guest.recent)
 	s.inject(ack, guest.sent, guest.received, []byte(data), options)
 	guest.sent += len(data)
@@ -54,6 +56,13 @@ func (guest *guestCopy) answerProbe(s *script) {
 	s.now += time.Minute
 	guest.receiveAck(s)
 	guest.sendData(s, 0)
+}
+
+// moveConnection keeps the guest's clock while the script's starts again.
+func (guest *guestCopy) moveConnection(s *script) {
+	previous := s.now
+	s.moveConnection()
+	guest.lostTime += s.now - previous
 }
 
 func startLineageScript(t *testing.T) (*script, guestCopy) {
@@ -95,7 +104,7 @@ func TestLineageCheckRefusesOnlyAnEarlierCopy(t *testing.T) {
 					guest.sent += test.rewrittenSize
 				}
 				s.CheckLineage(check, s.now)
-				s.moveConnection()
+				guest.moveConnection(s)
 				s.Resume(s.now)
 				if guest.sendData(s, 0); check == lenientCheck && s.IsRolledBack() {
 					t.Errorf("%s: one ACK, which may be late, has failed the lenient check", name)
@@ -162,7 +171,8 @@ func TestGuestWithoutItsFirstAckMustRetransmitTheSameBytes(t *testing.T) {
 			moved := guest
 			moved.sendBytes(s, "first")
 			s.CheckLineage(check, s.now)
-			s.moveConnection()
+			guest.moveConnection(s)
+			moved.lostTime = guest.lostTime
 			s.Resume(s.now)
 			if moved.sendData(s, 0); s.IsRolledBack() || !s.isPaused {
 				t.Fatalf("%s: a bare ACK has decided the check", check)

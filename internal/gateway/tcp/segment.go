@@ -101,6 +101,9 @@ func (c *Conn) emitSegment(outgoing segment, now time.Duration) []byte {
 		default:
 			acknowledgment, window = c.getAcknowledgment(outgoing.isProbe, now), c.advertiseRepairWindow(outgoing.isProbe)
 		}
+		if outgoing.repair != nil || c.repair != nil {
+			c.recordRepairWindow(acknowledgment, window)
+		}
 	}
 	data := packet[ipHeaderSize:]
 	binary.BigEndian.PutUint64(data, uint64(c.ports)<<32|uint64(outgoing.sequence))
