@@ -257,3 +257,13 @@ By reading, of every changed or deleted line of a test, checker, workload and th
 | A migration back of a guest without timestamps is reset | **No.** It rests on the same argument, and 0.2.0 kept those sessions. It is a known issue again. |
 
 The tests that lost lines between 0.2.0 and 6c02e495 were read again, and none is weaker than its product's documented rule. Plain `ssh` no longer shares connections, a silent client sends fewer queries, and `connect` waits for a guest without D-SACK. The checker now counts a reset after the verification too.
+
+With the narrower rule, both simulations ran the 5,000 seeds from 100,000 on. Only seed 104083 failed, for the gap below. A build that admitted the first gateway's packets from its holder's verdict on passed 400 seeds of `TestFailovers` under both rules, so the simulation rarely sends such a packet.
+
+| Change up to 3de686c5 | As strict | Reason |
+| --- | --- | --- |
+| A claim for a reset may take an ended session's socket (7720c6da) | Looser, and right | A live session's socket is still protected by the rule before it. |
+| `TestBackoffOutlastsItsClient` now has a late answer to its probe (0e96dca2) | **No** | Its limit of 600 connections no longer covers a client without UDP or behind a proxy, whose stored wait is now at most half of its connect timeout. That is [a fix's cost](bugs/backoff-ends-with-its-process.md), and no test bounds such a client's load. |
+| `TestPacingDelayOfALinuxGuestIsReported` skips after a small window (669e2ef4) | **Looser** | The product's own behavior selects the skip, so a gateway that always offered that window would pass. It skipped in none of 10 runs. |
+| The lineage test lost its case of a rewritten first flight (11a63d2d) | Yes | A new test has both outcomes. That change compares the payload, which shows that the remaining rollback is no limit. |
+| The tests of usage, and the cluster of degraded gateways in CI | Stricter | They have more cases. |
