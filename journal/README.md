@@ -35,7 +35,9 @@ Each entry has one design decision, with the options that were tried and their f
 | [directory-feed.md](directory-feed.md) | The directory feed |
 | [end-confirmation.md](end-confirmation.md) | Ending a session whose client has gone |
 | [event-loop-wait.md](event-loop-wait.md) | How an event loop waits |
+| [extended-check-in-ci.md](extended-check-in-ci.md) | Which clusters of the extended check run in CI |
 | [failover-read.md](failover-read.md) | Reading an agent's record for a failover |
+| [failover-seeds.md](failover-seeds.md) | Further seeds of the transfers and failovers |
 | [failover.md](failover.md) | Continuing a session after its gateway's crash |
 | [failure-tests.md](failure-tests.md) | Testing the outcome table, and what it found |
 | [failures-workload.md](failures-workload.md) | `failures.yaml` on one machine |
@@ -48,6 +50,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [garbage-collection.md](garbage-collection.md) | Garbage collection and the latency's tail |
 | [gateway-upgrade.md](gateway-upgrade.md) | Upgrading a gateway in place, and testing the deployment guide |
 | [gateway-wave.md](gateway-wave.md) | An overload of the hosts that feeds itself |
+| [guest-lineage.md](guest-lineage.md) | Telling a guest from an earlier copy of it |
 | [guest-rate-limits.md](guest-rate-limits.md) | A gateway gives the agents a rate for its heaviest VMs |
 | [guest-resets.md](guest-resets.md) | Resetting a dead gateway's connections in the guest |
 | [guest-timers-after-loss.md](guest-timers-after-loss.md) | The guest's timers after a lost packet |

@@ -14,8 +14,10 @@
 | [attach-ignores-its-device.md](attach-ignores-its-device.md) | Attach succeeded with a device that did not serve the VM |
 | [backend-removal-ignores-unknown-name.md](backend-removal-ignores-unknown-name.md) | `service backend remove` succeeded for a mistyped name |
 | [background-upgrade-waits-for-drain.md](background-upgrade-waits-for-drain.md) | `--replace --background` did not return after its new process got SIGTERM |
+| [backoff-ends-with-its-process.md](backoff-ends-with-its-process.md) | Repeated commands keep the brokers' links saturated after a zone's loss |
 | [backup-fails-beside-slow-disk.md](backup-fails-beside-slow-disk.md) | One in three backups fails while one member's disk is slow |
 | [backup-to-dash.md](backup-to-dash.md) | `ovgate backup - > FILE` succeeded without a backup in FILE |
+| [bandwidth-limit-exceeded.md](bandwidth-limit-exceeded.md) | Short or many sessions exceed `--max-mbit` |
 | [bbr-stall-after-lossy-resume.md](bbr-stall-after-lossy-resume.md) | A guest with BBR stalls after a migration during heavy loss |
 | [blocked-port-stays-offered.md](blocked-port-stays-offered.md) | A gateway with a blocked port stays in the offers |
 | [both-sides-issue-verdicts.md](both-sides-issue-verdicts.md) | Both sides of a partition issued verdicts |
@@ -26,10 +28,14 @@
 | [bytes-before-reset-dropped.md](bytes-before-reset-dropped.md) | A reading client lost the bytes before a guest's reset |
 | [canceled-deadline-resets-sessions.md](canceled-deadline-resets-sessions.md) | A canceled deadline still reset sessions |
 | [check-expects-isolated-gateway-to-survive.md](check-expects-isolated-gateway-to-survive.md) | The independent check expects an isolated gateway to survive |
+| [check-resumes-a-vm-late.md](check-resumes-a-vm-late.md) | The check of restarted agents resumed VMs seconds late, and counted that as stalls |
+| [client-killed-after-the-commit.md](client-killed-after-the-commit.md) | A client that was killed while it changed gateways lost its last bytes |
 | [client-tests-fail-under-load.md](client-tests-fail-under-load.md) | Two client tests failed on busy cores |
 | [client-tests-need-fast-handshakes.md](client-tests-need-fast-handshakes.md) | Three client tests depended on fast handshakes |
+| [clock-skew-refuses-failovers.md](clock-skew-refuses-failovers.md) | A clock skew above a gateway's uptime made it refuse failovers |
 | [close-record-of-failed-over-session.md](close-record-of-failed-over-session.md) | A lost gateway writes `session_close` for sessions that continue by failover |
 | [close-stalls-http-transport.md](close-stalls-http-transport.md) | With net/http, one paused VM stalled the requests to every VM |
+| [closed-client-leaves-a-later-abort.md](closed-client-leaves-a-later-abort.md) | After a change of the brokers, `forward` left its older sessions at the gateway |
 | [closed-guest-survives-one-failover.md](closed-guest-survives-one-failover.md) | A session whose guest has closed survives only one failover, and none after a transfer during a pause |
 | [closed-port-drops-syns-during-upgrade.md](closed-port-drops-syns-during-upgrade.md) | A port that closed during an upgrade in place dropped SYNs |
 | [closed-program-upload-has-no-timeout.md](closed-program-upload-has-no-timeout.md) | A guest that only writes to a closed program is never reset |
@@ -60,9 +66,12 @@
 | [damaged-record-ignored.md](damaged-record-ignored.md) | A record that did not decode was ignored |
 | [damaged-replica-spreads.md](damaged-replica-spreads.md) | One damaged disk destroyed or changed all three replicas |
 | [damaged-revision-changes-outcome.md](damaged-revision-changes-outcome.md) | A damaged revision made one member skip a confirmed write |
+| [datagrams-hide-a-dead-connection.md](datagrams-hide-a-dead-connection.md) | Heartbeat datagrams hide a connection that carries nothing |
 | [dead-gateways-stored-again.md](dead-gateways-stored-again.md) | Dead gateways were stored again after their retention |
 | [dead-incarnation-offered.md](dead-incarnation-offered.md) | Brokers offered an incarnation that had a verdict |
 | [dead-name-server.md](dead-name-server.md) | A slow or dead name server stopped dials and resets |
+| [deep-queue-stays-full.md](deep-queue-stays-full.md) | A gateway's link stays saturated once its queue exceeds 4 s |
+| [degradation-ends-before-its-fault.md](degradation-ends-before-its-fault.md) | A degraded gateway was offered again while its link was still saturated |
 | [delayed-confirmation-condemns-gateway.md](delayed-confirmation-condemns-gateway.md) | A delayed confirmation caused a verdict on a healthy gateway |
 | [delete-misses-stopping-domain.md](delete-misses-stopping-domain.md) | `vm delete` exited with 0 and kept the VM |
 | [deleted-session-stays-open.md](deleted-session-stays-open.md) | A deleted session stayed open for a slow reader |
@@ -82,14 +91,17 @@
 | [download-cut-off-after-failure.md](download-cut-off-after-failure.md) | A complete download was cut off 30 s after a failure |
 | [download-lost-after-guest-close.md](download-lost-after-guest-close.md) | A migration truncated a download that its guest had closed |
 | [downloads-stop-another-tenant.md](downloads-stop-another-tenant.md) | One tenant's downloads stop another tenant's sessions on a saturated gateway link (open) |
+| [drain-hides-an-unready-client.md](drain-hides-an-unready-client.md) | A drain did not say that a client could not connect to any successor |
 | [drain-in-short-outage.md](drain-in-short-outage.md) | A drain during a short outage was reported as `gateway_lost` |
 | [drain-of-losing-side.md](drain-of-losing-side.md) | A drain did not hold on a partition's losing side |
+| [drain-resets-accepted-clients.md](drain-resets-accepted-clients.md) | A drain, or SIGTERM during an upgrade in place, reset published clients that the gateway had accepted |
 | [draining-gateway-hides-unheard-host.md](draining-gateway-hides-unheard-host.md) | `status` has no problem while only a draining gateway hears a host |
 | [dropped-audit-record.md](dropped-audit-record.md) | A full log queue lost a write's audit record |
 | [duplicate-matches-syn-cookie.md](duplicate-matches-syn-cookie.md) | A duplicated datagram matched a SYN cookie |
 | [duplicate-syn-after-handoff.md](duplicate-syn-after-handoff.md) | A duplicate SYN broke a half-closed session after an aborted migration |
 | [early-data-blames-gateway.md](early-data-blames-gateway.md) | `ssh` to a filtered port reported `gateway_lost` |
 | [early-host-timeout.md](early-host-timeout.md) | The host timeout counted silence from before a VM's arrival |
+| [early-removal-of-a-control-node-after-a-restore.md](early-removal-of-a-control-node-after-a-restore.md) | After a restore, the early removal of a control node leaves VMs on their former hosts |
 | [empty-and-octal-flags.md](empty-and-octal-flags.md) | `--allow ""` admitted every source, and `--port 0022` meant 18 |
 | [end-after-unsaved-arrival.md](end-after-unsaved-arrival.md) | A domain's end was missed after an unsaved or unseen arrival |
 | [end-in-post-copy-hangs-sessions.md](end-in-post-copy-hangs-sessions.md) | A domain that ends during post-copy leaves its sessions hanging |
@@ -97,16 +109,20 @@
 | [ended-login-keeps-standby-tickets.md](ended-login-keeps-standby-tickets.md) | A login that a renewal had ended still opened sessions |
 | [ended-port-quarantine-repeats.md](ended-port-quarantine-repeats.md) | A gateway repeated a public port's quarantine |
 | [ended-successor-holds-clients.md](ended-successor-holds-clients.md) | A gateway that had ended kept its failover clients waiting |
+| [ended-tickets-fill-failover-slots.md](ended-tickets-fill-failover-slots.md) | One tenant could fill a gateway's slots for failovers |
 | [endless-probing-at-a-shrunk-window.md](endless-probing-at-a-shrunk-window.md) | A repair probed forever, and its session hung |
 | [equal-mac-refuses-deletion.md](equal-mac-refuses-deletion.md) | Another guest's MAC address refuses a deletion |
 | [evacuated-guest-misses-its-reset.md](evacuated-guest-misses-its-reset.md) | A guest that leaves a host whose agent is down is not reset after a second migration |
+| [events-during-a-fetch-drop-replay-records.md](events-during-a-fetch-drop-replay-records.md) | A restart of the destination's agent, or a second pause, dropped a migrating VM's replay records |
 | [expired-token-audit-names-nobody.md](expired-token-audit-names-nobody.md) | The audit record of a request with an expired token named nobody |
 | [extended-clusters-fail-beside-others.md](extended-clusters-fail-beside-others.md) | Three extended clusters fail in a full test run (open) |
 | [external-restore-unnoticed.md](external-restore-unnoticed.md) | A quick restore of an external etcd went unnoticed |
+| [failed-lookup-disconnects-a-domain.md](failed-lookup-disconnects-a-domain.md) | A brief shortage of descriptors disconnects a libvirt domain until its next event |
 | [failed-read-taken-for-exit.md](failed-read-taken-for-exit.md) | An agent takes a running QEMU guest for exited (partly fixed) |
 | [failed-session-holds-up-drain.md](failed-session-holds-up-drain.md) | A vanished client held up a drain beyond the client timeout |
 | [failed-start-closes-public-ports.md](failed-start-closes-public-ports.md) | A gateway in a restart loop closed the other's public ports |
 | [failover-after-transfer-during-pause.md](failover-after-transfer-during-pause.md) | A session that moves during its VM's pause cannot fail over |
+| [failover-exceeds-memory-share.md](failover-exceeds-memory-share.md) | Slow downloads could not fail over once their tenant had used its memory share on the survivors |
 | [failover-fails-after-restart-or-qemu-migration.md](failover-fails-after-restart-or-qemu-migration.md) | A failover fails after an agent's restart or a QEMU or libvirt migration |
 | [failover-read-timed-out.md](failover-read-timed-out.md) | Downloads with failover were lost over a long route, or if there were many |
 | [failover-refused-by-a-stale-feed.md](failover-refused-by-a-stale-feed.md) | Gateways refuse failovers for 2 s when their control node loses its peers |
@@ -115,7 +131,9 @@
 | [failovers-on-a-shared-core-are-lost.md](failovers-on-a-shared-core-are-lost.md) | Half of 5,000 failovers on one core are lost |
 | [failure-workloads-break-promises.md](failure-workloads-break-promises.md) | The failure workloads break promises on one machine |
 | [false-address-change.md](false-address-change.md) | A NAT with several addresses caused a false "address has changed" |
+| [fast-path-devices-remain.md](fast-path-devices-remain.md) | The fast path's veth devices remain after a crash and a start without the setting |
 | [faulty-external-member.md](faulty-external-member.md) | One faulty member of an external etcd stopped a broker, or most writes |
+| [few-downloads-do-not-degrade-a-slow-link.md](few-downloads-do-not-degrade-a-slow-link.md) | A few downloads on a link that had become slow did not degrade its gateway |
 | [finished-session-stays.md](finished-session-stays.md) | A finished session stayed at its gateway for 12 hours |
 | [first-bytes-get-no-repair.md](first-bytes-get-no-repair.md) | A guest's first bytes get no timer repair |
 | [first-login-trusts-any-server.md](first-login-trusts-any-server.md) | A first login trusted whichever server answered |
@@ -136,6 +154,7 @@
 | [frozen-backup-resets-successor.md](frozen-backup-resets-successor.md) | A frozen backup reset a healthy gateway's published sessions |
 | [frozen-broker-old-report.md](frozen-broker-old-report.md) | A frozen broker took an old report for a new one |
 | [full-gateway-evicts-reattachments.md](full-gateway-evicts-reattachments.md) | A gateway that is full by its descriptor limit evicts its own sessions' reattachments |
+| [full-replay-budget-trims-the-wrong-record.md](full-replay-budget-trims-the-wrong-record.md) | At a VM's full replay budget, an active session lost its failover to sessions that did not read |
 | [full-store-refuses-writes.md](full-store-refuses-writes.md) | Tenants filled the store, which then refused all writes permanently |
 | [full-window-of-an-older-gateway-gets-no-steps.md](full-window-of-an-older-gateway-gets-no-steps.md) | A session from a gateway of 0.2.0 can lose a closed server's reply while its reader is stopped |
 | [gateway-drops-proof-of-ca-replacement.md](gateway-drops-proof-of-ca-replacement.md) | A client that sleeps through two replacements of the CA sometimes cannot reattach |
@@ -152,6 +171,8 @@
 | [held-datagrams-after-wrap.md](held-datagrams-after-wrap.md) | Held datagrams replaced bytes 4 GiB later |
 | [host-removal-test-counts-both-directions.md](host-removal-test-counts-both-directions.md) | The test of a host's removal counted the guest's own retransmissions |
 | [hot-plugged-interface-leaks-session-bytes.md](hot-plugged-interface-leaks-session-bytes.md) | A hot-plugged interface sends session bytes to the guest's router |
+| [hung-disk-keeps-gateway-dead.md](hung-disk-keeps-gateway-dead.md) | A gateway whose disk hangs neither rejoins after a verdict nor exits |
+| [hung-disk-stops-host-reports.md](hung-disk-stops-host-reports.md) | While a host's disk hangs, one deletion of a VM stops all of that host's reports |
 | [hung-neighbors-stall-migration.md](hung-neighbors-stall-migration.md) | Hung domains stalled another domain's arrival |
 | [icmp-errors-reach-the-application.md](icmp-errors-reach-the-application.md) | The repair's ICMP errors fail a socket with IP_RECVERR |
 | [idle-client-counted-as-absent.md](idle-client-counted-as-absent.md) | An idle client counted as absent at its gateway's crash |
@@ -172,28 +193,39 @@
 | [kernel-ends-sessions.md](kernel-ends-sessions.md) | A gateway's kernel ended sessions before the client timeout |
 | [key-exchange-without-slot.md](key-exchange-without-slot.md) | A client could have its key exchange computed without a slot |
 | [kill-crashes-libvirtd.md](kill-crashes-libvirtd.md) | A SIGKILL of the agent could crash libvirtd 9.0 |
+| [killed-gateway-loses-minutes-of-usage.md](killed-gateway-loses-minutes-of-usage.md) | A killed gateway loses minutes of usage |
 | [killed-while-attaching.md](killed-while-attaching.md) | The guest of a client that was killed while it attached got no reset |
 | [large-listing-test-times-out.md](large-listing-test-times-out.md) | The store's tests with large requests timed out |
 | [large-log-blocks-copies.md](large-log-blocks-copies.md) | No member could copy a replica with a large log |
 | [last-bytes-missing-after-verification.md](last-bytes-missing-after-verification.md) | Four of 1,000,000 sessions lacked their last 3,556 bytes at the end of a run |
 | [last-bytes-on-persistent-device.md](last-bytes-on-persistent-device.md) | A guest's last bytes were lost on a persistent TAP device |
+| [last-bytes-wait-for-the-mtu.md](last-bytes-wait-for-the-mtu.md) | A closing guest's last bytes waited 3.5 s after a migration with too small an MTU |
 | [last-message-before-abort.md](last-message-before-abort.md) | `forward` lost the last message before a local RST |
 | [last-message-before-client-reset.md](last-message-before-client-reset.md) | A published client's last message was lost before its RST |
 | [late-attach-replaces-device.md](late-attach-replaces-device.md) | A late Attach gave a session's bytes to another guest |
 | [late-call-after-cancel.md](late-call-after-cancel.md) | A Prepare or Resume that had timed out took effect after Cancel |
+| [late-checksums-verify-nothing.md](late-checksums-verify-nothing.md) | A member installs a damaged Raft snapshot while the sender's disk is slow |
 | [late-confirmations.md](late-confirmations.md) | Hosts that answered over 1 s late prevented a verdict |
+| [late-first-reply-has-no-copy.md](late-first-reply-has-no-copy.md) | A lost first reply waited 3 s if it followed a cookie's handshake by two minutes |
 | [late-registration-delays-verdict.md](late-registration-delays-verdict.md) | A late registration delayed a verdict |
 | [late-resets-after-a-guests-fin.md](late-resets-after-a-guests-fin.md) | Delivering complete streams had delayed or hidden failures |
+| [late-successor-takes-a-recovered-session.md](late-successor-takes-a-recovered-session.md) | A late successor could take a session from the gateway that had recovered it |
+| [latency-sample-delays-a-reset.md](latency-sample-delays-a-reset.md) | A recent late answer delays a client's reset |
 | [leftover-source-ends-a-running-vm.md](leftover-source-ends-a-running-vm.md) | Destroying the source's leftover copy ends a VM that runs on the destination |
 | [less-strict-checks.md](less-strict-checks.md) | Failures were answered in the simulator, a test and the checkers |
 | [libvirt-test-races-the-agents.md](libvirt-test-races-the-agents.md) | TestLibvirt raced the agents |
 | [link-shaping-stalls-a-hot-vm.md](link-shaping-stalls-a-hot-vm.md) | Link shaping stalls a hot VM's answers on a path that reorders |
 | [listed-witnesses-lost.md](listed-witnesses-lost.md) | A client hung if its five witnesses failed with its gateway |
 | [listener-closed-in-handshake.md](listener-closed-in-handshake.md) | A listener that closed during a handshake left its client hanging |
+| [listings-exhaust-descriptors-with-many-gateways.md](listings-exhaust-descriptors-with-many-gateways.md) | Concurrent session listings exhaust a control node's descriptors |
+| [live-clients-get-reset-probes.md](live-clients-get-reset-probes.md) | After upgrades in place in quick succession, live published clients got reset probes for up to 12 hours |
 | [login-after-ca-replacement.md](login-after-ca-replacement.md) | `login` refused valid tokens after a replacement of the CA |
 | [login-keeps-tenant.md](login-keeps-tenant.md) | `login` kept the previous tenant |
+| [login-refuses-saved-files.md](login-refuses-saved-files.md) | `login` refused a token in UTF-16, and a CA file with a byte order mark |
 | [long-round-trip.md](long-round-trip.md) | A round trip of 2 s stopped all new sessions |
+| [longer-route-blocks-degradation.md](longer-route-blocks-degradation.md) | After the round trip of all routes had grown, loss degraded no gateway for minutes |
 | [longer-route-with-smaller-mtu.md](longer-route-with-smaller-mtu.md) | A longer route with a smaller MTU stalled downloads |
+| [loss-before-a-pause-paces-a-guest-without-sack.md](loss-before-a-pause-paces-a-guest-without-sack.md) | A lost packet before a pause stalled an idle BBR guest, or one without SACK |
 | [lost-external-store.md](lost-external-store.md) | Running control nodes accepted an external etcd that had lost their records |
 | [lost-neighbors-delay-resets.md](lost-neighbors-delay-resets.md) | Lost clients on the public segment delayed the resets of all others |
 | [lost-window-steps-slow-a-guest.md](lost-window-steps-slow-a-guest.md) | Lost window steps slow a blocked guest to some hundred bytes a second |
@@ -201,22 +233,29 @@
 | [mass-failover-misses-its-timeout.md](mass-failover-misses-its-timeout.md) | A mass failover missed its 30 s, because the clients' queries took the link |
 | [member-blocks-token-deletion.md](member-blocks-token-deletion.md) | A member could keep its admin from deleting tokens |
 | [member-with-hung-disk-counts-as-running.md](member-with-hung-disk-counts-as-running.md) | A member whose disk hangs counts as running, and the others stop or cannot start |
+| [memory-accounts-of-former-tenants.md](memory-accounts-of-former-tenants.md) | A gateway keeps 100 bytes for each tenant name that it has served |
 | [message-lost-before-local-reset.md](message-lost-before-local-reset.md) | `forward` lost the message before a local reset |
 | [migration-after-missed-placement.md](migration-after-missed-placement.md) | A migration right after a placement stranded the VM |
 | [migration-drops-closed-record.md](migration-drops-closed-record.md) | A migration dropped the replay record of a session whose guest had closed |
 | [missed-end-of-a-domain.md](missed-end-of-a-domain.md) | A domain's end was missed right after its start, or during a migration |
 | [move-without-grants.md](move-without-grants.md) | A move was unprovable after a restart of every node |
+| [moved-brokers-strand-a-session.md](moved-brokers-strand-a-session.md) | Once the brokers have moved, an open session cannot follow its transfer or fail over |
 | [moved-passthrough-sessions-uncounted.md](moved-passthrough-sessions-uncounted.md) | After an upgrade in place, moved `passthrough` sessions counted for no backend |
 | [moved-session-recovered-again.md](moved-session-recovered-again.md) | A session that had moved was recovered a second time, also after its deletion |
+| [moved-session-waits-for-a-broker.md](moved-session-waits-for-a-broker.md) | A client that has slept for over 70 s cannot continue its moved session while the control plane is down |
+| [moving-session-counts-twice.md](moving-session-counts-twice.md) | A moving session counts twice toward `--max-sessions` |
 | [nat-reset-loses-sessions-behind-one-link.md](nat-reset-loses-sessions-behind-one-link.md) | A NAT's reset lost a third of the sessions behind one link |
 | [near-clients-take-the-window-memory.md](near-clients-take-the-window-memory.md) | Idle near clients take the memory of distant uploads |
 | [new-bridge-floods-session-bytes.md](new-bridge-floods-session-bytes.md) | A bridge that no agent had seen flooded session bytes |
 | [new-tenant-lists-former-session.md](new-tenant-lists-former-session.md) | A new tenant listed a session of the deleted tenant of that name |
+| [no-verdict-after-a-missed-ca-replacement.md](no-verdict-after-a-missed-ca-replacement.md) | A client that has missed a CA replacement accepts no verdict |
+| [no-verdict-after-ca-replacement-and-restore.md](no-verdict-after-ca-replacement-and-restore.md) | After a CA replacement and a restore, a dead gateway process gets no verdict |
 | [offer-key-in-xml.md](offer-key-in-xml.md) | A host that has read a domain's XML can take its packets |
 | [offer-omits-a-moved-sessions-address.md](offer-omits-a-moved-sessions-address.md) | A domain that arrives while the agent is down floods the bytes of a session from a former range |
 | [offline-access-without-consent.md](offline-access-without-consent.md) | A browser login gets no refresh token from a strict provider |
 | [offline-during-ca-replacement.md](offline-during-ca-replacement.md) | A client that was offline during a CA replacement accepted no verdict |
 | [old-definition-and-agent-outage.md](old-definition-and-agent-outage.md) | An old definition stranded a domain if an agent missed a cancelled migration |
+| [old-disk-drains-a-new-gateway.md](old-disk-drains-a-new-gateway.md) | An old disk drains a gateway that was removed and enrolled again |
 | [old-disk-repeats-deletion.md](old-disk-repeats-deletion.md) | An agent's old disk deletes a VM that has a deleted VM's ID |
 | [old-gateway-relays-for-removed-host.md](old-gateway-relays-for-removed-host.md) | A gateway of 0.1.0 relays for a removed host |
 | [old-id-token-logs-in.md](old-id-token-logs-in.md) | A disabled user logged in with an ID token that was 9 hours old |
@@ -229,7 +268,9 @@
 | [other-process-gets-grant.md](other-process-gets-grant.md) | A refused attachment got a grant |
 | [outage-inflates-guest-timeout.md](outage-inflates-guest-timeout.md) | An agent's outage inflated a guest's timeout |
 | [outage-saturates-the-fleets-links.md](outage-saturates-the-fleets-links.md) | After an outage of the clients' network, the fleet's links stayed saturated |
+| [outage-truncates-closed-upload.md](outage-truncates-closed-upload.md) | An outage of five minutes truncated the upload of a program that had closed |
 | [paced-backlog-after-migration.md](paced-backlog-after-migration.md) | Pacing held back the backlog of a migration |
+| [page-token-names-a-hidden-session.md](page-token-names-a-hidden-session.md) | A page token of `ListSessions` is the ID of another token's session |
 | [partial-tenant-deletion-unavailable.md](partial-tenant-deletion-unavailable.md) | A partial tenant deletion answered `unavailable` |
 | [pause-cancels-the-repair-after-an-outage.md](pause-cancels-the-repair-after-an-outage.md) | A short pause just after an agent's outage stalled sessions for 13 s |
 | [paused-guest-disowned.md](paused-guest-disowned.md) | The status called a paused guest missing |
@@ -237,8 +278,10 @@
 | [paused-vm-without-coverage.md](paused-vm-without-coverage.md) | A paused VM counted as covered although its host was unheard |
 | [peer-process-counts-as-replacement.md](peer-process-counts-as-replacement.md) | A client took the other process of an upgrade in place for its gateway's replacement |
 | [placement-keeps-old-signature.md](placement-keeps-old-signature.md) | A restored store refused the placements of a replaced signer |
+| [placement-of-a-restored-guest-splices-a-stream.md](placement-of-a-restored-guest-splices-a-stream.md) | `vm place` for a restored guest, or a second placement, delivers a spliced stream with status 0 |
 | [placement-resets-a-returned-vm.md](placement-resets-a-returned-vm.md) | `vm place` on a former host resets the sessions without a rollback |
 | [placement-splices-a-stream.md](placement-splices-a-stream.md) | After a rollback with `vm place` or a new offer, a session delivers a spliced stream and exits with 0 |
+| [plain-guest-misses-its-connections.md](plain-guest-misses-its-connections.md) | A plain QEMU guest keeps a dead gateway's connections if an agent was down during its migration |
 | [pool-cancel-request-is-lost.md](pool-cancel-request-is-lost.md) | With pgx over `DialContext`, a canceled statement ran on and committed |
 | [port-uses-lost-with-gateways.md](port-uses-lost-with-gateways.md) | A public port lost its quarantine if no gateway process outlived a restore |
 | [post-copy-with-a-used-offer.md](post-copy-with-a-used-offer.md) | A post-copy migration stalled until its end if the source had not replaced the offer |
@@ -258,6 +301,7 @@
 | [published-upload-lost-after-close.md](published-upload-lost-after-close.md) | A published client's upload was discarded after its close |
 | [qemu-loses-guest-writes.md](qemu-loses-guest-writes.md) | QEMU corrupted the test guest's memory in a live migration |
 | [queries-fill-a-proxy.md](queries-fill-a-proxy.md) | One idle session's queries filled a proxy |
+| [queued-packets-hide-a-rollback.md](queued-packets-hide-a-rollback.md) | After a rollback with `withdraw`, a download has a line that waited in the destination's queue |
 | [quorum-ends-before-the-verdict.md](quorum-ends-before-the-verdict.md) | The promises' check expected a verdict from a quorum that had ended |
 | [ramp-up-on-saturated-cores.md](ramp-up-on-saturated-cores.md) | A workload's ramp-up did not end in time on saturated cores |
 | [reattachment-waits-for-upgrade-in-place.md](reattachment-waits-for-upgrade-in-place.md) | A client that loses its connection during an upgrade in place stalls for 2 s or more |
@@ -269,6 +313,7 @@
 | [recorder-stalls.md](recorder-stalls.md) | The independent check counted its own delays as stalls |
 | [records-displace-connections.md](records-displace-connections.md) | The agent's records of ended connections displaced the live ones |
 | [recovery-after-missed-placement.md](recovery-after-missed-placement.md) | A restated pause refused the hypervisor's recovery |
+| [recreated-tenant-escapes-limits.md](recreated-tenant-escapes-limits.md) | After a restore, the sessions of a tenant that is created again are neither counted nor limited |
 | [refresh-drops-scope-of-groups.md](refresh-drops-scope-of-groups.md) | The first renewal ends a login if the provider's answer omits the scope of the groups |
 | [refresh-token-deleted-in-outage.md](refresh-token-deleted-in-outage.md) | One 404 during a provider's outage deletes the refresh token |
 | [refresh-without-scope.md](refresh-without-scope.md) | The first renewal ends a login if the provider needs the scope again |
@@ -309,10 +354,12 @@
 | [restore-blocks-failover-in-newer-overlay.md](restore-blocks-failover-in-newer-overlay.md) | After a restore, sessions in an overlay that the backup lacks cannot fail over or move |
 | [restore-ends-first-run.md](restore-ends-first-run.md) | A restore ended the first run of a domain that had migrated |
 | [restore-ends-idle-arrival.md](restore-ends-idle-arrival.md) | A restore can end the run of an unfinished migration |
+| [restore-forgets-a-renewed-host.md](restore-forgets-a-renewed-host.md) | After a restore, another tenant gets the VNI of a running VM |
 | [restore-ignores-runs-of-idle-domain.md](restore-ignores-runs-of-idle-domain.md) | A restore ignored the later runs of a domain that was shut off since the upgrade |
 | [restore-keeps-vm-deleted.md](restore-keeps-vm-deleted.md) | A restore did not undo `vm delete` |
 | [restore-loses-domain-changes.md](restore-loses-domain-changes.md) | A restore lost a libvirt domain's stop |
 | [restore-on-a-new-machine.md](restore-on-a-new-machine.md) | A restored store did not start on a new machine |
+| [restore-on-the-same-host-splices-a-stream.md](restore-on-the-same-host-splices-a-stream.md) | A guest that was restored on its own host spliced a stream |
 | [restore-panics-on-full-disk.md](restore-panics-on-full-disk.md) | `ovgated restore` panicked on a full disk |
 | [restore-readmits-removed-nodes.md](restore-readmits-removed-nodes.md) | A restore on new machines readmitted removed nodes |
 | [restore-reallocates-addresses.md](restore-reallocates-addresses.md) | A restore allocated a running VM's VNI and address again |
@@ -320,10 +367,12 @@
 | [restore-resets-libvirt-sessions.md](restore-resets-libvirt-sessions.md) | A restore reset the sessions of running libvirt domains |
 | [restore-returns-domain-to-former-tenant.md](restore-returns-domain-to-former-tenant.md) | A restore gave a domain to its former tenant |
 | [restore-skips-ingress-quarantine.md](restore-skips-ingress-quarantine.md) | A restore skipped an ingress address's quarantine |
+| [restored-tenant-gets-another-tenants-url.md](restored-tenant-gets-another-tenants-url.md) | After a restore, a tenant gets the URL of another tenant of that name |
 | [resume-on-deleted-vms-device.md](resume-on-deleted-vms-device.md) | Resume refused the device of a deleted VM |
 | [resumed-witness-delays-a-reset.md](resumed-witness-delays-a-reset.md) | A witness that resumed after a freeze delayed a killed gateway's resets |
 | [resumed-witness-delays-reset.md](resumed-witness-delays-reset.md) | One witness's freeze delayed resets beyond 5 s |
 | [retired-ca-stays-trusted.md](retired-ca-stays-trusted.md) | Nodes of a retired CA stayed trusted |
+| [retirement-revokes-a-cut-off-gateway.md](retirement-revokes-a-cut-off-gateway.md) | `ca retire` revokes a renewed gateway that is cut off from the control nodes |
 | [retirement-revokes-unreachable-gateway.md](retirement-revokes-unreachable-gateway.md) | `ca retire` revokes a renewed gateway that is cut off |
 | [reused-tap-device.md](reused-tap-device.md) | Sessions reached the next VM on a reused TAP device |
 | [revocation-misses-descendants-of-former-address.md](revocation-misses-descendants-of-former-address.md) | `user revoke` deletes a login under a former address, but not the tokens that it created |
@@ -338,6 +387,7 @@
 | [saturated-survivors-transfer-onto-each-other.md](saturated-survivors-transfer-onto-each-other.md) | After a zone's loss, the surviving gateways stayed saturated and moved their sessions onto each other |
 | [saved-suspended-domain-hangs.md](saved-suspended-domain-hangs.md) | The save of a suspended domain leaves its sessions hanging |
 | [search-timeout-loses-moved-sessions.md](search-timeout-loses-moved-sessions.md) | Moved sessions were lost at a round trip of 300 ms |
+| [search-without-udp-is-too-slow.md](search-without-udp-is-too-slow.md) | A client without UDP loses or does not find its moved session |
 | [second-client-timeout.md](second-client-timeout.md) | A guest that only wrote waited for a second client timeout |
 | [second-descriptor-on-api-connection.md](second-descriptor-on-api-connection.md) | A second attachment on one API connection got the first VM's device |
 | [second-interface-gets-packets.md](second-interface-gets-packets.md) | A guest's second interface got a session's packets |
@@ -346,14 +396,17 @@
 | [second-signal-skips-close-records.md](second-signal-skips-close-records.md) | A gateway's second signal wrote no close records |
 | [send-rate-rises-at-600-ms.md](send-rate-rises-at-600-ms.md) | A client sends more at a round trip of 600 ms than at 40 ms |
 | [series-of-pauses-on-a-long-route.md](series-of-pauses-on-a-long-route.md) | A series of pauses on a route of 100 ms stalled a session for 21 s |
+| [server-name-with-trailing-dot.md](server-name-with-trailing-dot.md) | Chromium cannot load a published name with a trailing dot |
 | [service-listing-blocks-brokers.md](service-listing-blocks-brokers.md) | One member's `service list` blocked the brokers for every tenant |
 | [service-rule-hides-sessions.md](service-rule-hides-sessions.md) | An admin with a rule for a service listed none of its sessions |
+| [session-deletion-audit-lacks-tenant.md](session-deletion-audit-lacks-tenant.md) | The audit record of an operator's `session delete` names no tenant |
 | [session-deletion-leaves-no-record.md](session-deletion-leaves-no-record.md) | `session delete` missed a moving session, and acted before its audit record |
 | [session-filter-compares-case.md](session-filter-compares-case.md) | `session list --vm` compared case |
 | [session-hours-outlast-the-session.md](session-hours-outlast-the-session.md) | Session hours were counted twice, or after the session's end |
 | [session-leaves-for-unhealthy-backends.md](session-leaves-for-unhealthy-backends.md) | A connecting session left a migrating backend for unhealthy ones |
 | [session-limit-serializes-accepts.md](session-limit-serializes-accepts.md) | With a session limit, a public port admitted one client for each round trip |
 | [session-listings-exhaust-descriptors.md](session-listings-exhaust-descriptors.md) | Session listings exhausted a control node's descriptors |
+| [session-opens-as-a-pause-begins.md](session-opens-as-a-pause-begins.md) | A session that opens as a pause begins cannot fail over until the resume |
 | [session-stays-on-paused-backend.md](session-stays-on-paused-backend.md) | A connecting session never left a paused backend |
 | [short-log-drops-writes.md](short-log-drops-writes.md) | A single member with a damaged log dropped every write |
 | [short-suspension-keeps-sessions.md](short-suspension-keeps-sessions.md) | `--suspend` followed by `--resume` left the sessions open |
@@ -364,7 +417,10 @@
 | [sleep-truncates-closed-reply.md](sleep-truncates-closed-reply.md) | A sleep of about six minutes truncated a reply whose server had closed |
 | [sleeping-client-misses-ca-replacement.md](sleeping-client-misses-ca-replacement.md) | A session whose client sleeps through a replacement of the CA never reattaches |
 | [slow-disk-stalls-migration.md](slow-disk-stalls-migration.md) | A slow disk stalled a libvirt migration |
+| [slow-election-closes-public-ports.md](slow-election-closes-public-ports.md) | An election of over 2 s closes the public ports |
 | [slow-guest-outlasts-tickles.md](slow-guest-outlasts-tickles.md) | A slow guest outlasted its tickles |
+| [small-socket-buffer-stalls-downloads.md](small-socket-buffer-stalls-downloads.md) | A gateway's small socket buffer stalled many downloads |
+| [snapshot-returns-replay-records.md](snapshot-returns-replay-records.md) | A file system snapshot of `data-dir` brings back replay records that are outdated |
 | [soak-stall-and-growth.md](soak-stall-and-growth.md) | A soak had a stall, a late compaction and rising memory |
 | [spent-budget-delays-a-partitions-reset.md](spent-budget-delays-a-partitions-reset.md) | A spent budget of queries delays the reset on a partition's losing side |
 | [ssh-alias-shared-connection.md](ssh-alias-shared-connection.md) | An ssh alias ran its command in the previous tenant |
@@ -394,6 +450,7 @@
 | [stampede-saturates-the-brokers-links.md](stampede-saturates-the-brokers-links.md) | A stampede on the brokers' links did not recede |
 | [status-omits-removed-hosts-vms.md](status-omits-removed-hosts-vms.md) | `ovgate status` omitted a removed host's VMs |
 | [stopped-client-delays-its-failover.md](stopped-client-delays-its-failover.md) | A client that was stopped delays its failover, and loses the session |
+| [stopped-client-reattaches-late.md](stopped-client-reattaches-late.md) | A client that was stopped during an outage continues 2.5 s late |
 | [stopped-connect-ends-upload.md](stopped-connect-ends-upload.md) | Ctrl-Z made `connect --half-close-timeout` end a truncated upload with EOF |
 | [store-connections.md](store-connections.md) | The store stayed down after an outage between its members |
 | [store-requests-to-revoked-key.md](store-requests-to-revoked-key.md) | etcd still sent requests to a revoked key |
@@ -403,10 +460,14 @@
 | [suspended-guest-misses-its-reset.md](suspended-guest-misses-its-reset.md) | A suspended guest is not reset at its resume after a gateway's crash |
 | [takeover-behind-connection-tracking.md](takeover-behind-connection-tracking.md) | Strict connection tracking prevented the resets of published clients |
 | [tenant-limits-weakened.md](tenant-limits-weakened.md) | The fix for a full store refused requests within the documented limits |
+| [terminate-refuses-http-1-0.md](terminate-refuses-http-1-0.md) | `terminate` refused a client that offers only HTTP/1.0 |
 | [test-session-lacks-its-client.md](test-session-lacks-its-client.md) | A test's session lacked its client |
 | [tickles-of-hot-vm-late.md](tickles-of-hot-vm-late.md) | A hot VM's last resets were late after a migration |
 | [tickles-restart-at-handoff.md](tickles-restart-at-handoff.md) | Quick migrations kept a guest from being reset |
+| [tls-only-proxy-blocks-reattachment.md](tls-only-proxy-blocks-reattachment.md) | Behind a proxy that passes only TLS, a session never reattaches |
+| [token-misses-a-later-vm-in-another-case.md](token-misses-a-later-vm-in-another-case.md) | A token with `--vm Build-1` does not reach the later VM `build-1` |
 | [token-vm-in-another-case.md](token-vm-in-another-case.md) | A token for the VM `WEB` could not reach `web` |
+| [tombstone-and-holder-wait-for-each-other.md](tombstone-and-holder-wait-for-each-other.md) | A guest was never reset, because two tombstones waited for each other |
 | [tombstone-denial-ends-a-replay-record.md](tombstone-denial-ends-a-replay-record.md) | A session with failover is lost if its successor dies before its first grant |
 | [tombstone-tickles-dropped.md](tombstone-tickles-dropped.md) | A guest's firewall dropped a tombstone's tickles |
 | [traffic-test-counts-connecting-session.md](traffic-test-counts-connecting-session.md) | A test of the load generator failed on a busy machine |
@@ -416,6 +477,7 @@
 | [udp-segment-refused.md](udp-segment-refused.md) | Messages were dropped where Linux refuses UDP_SEGMENT |
 | [unanswered-sessions-throttle-a-vm.md](unanswered-sessions-throttle-a-vm.md) | Unanswered sessions throttled a VM's other downloads |
 | [unassigned-scope-fails-login.md](unassigned-scope-fails-login.md) | A scope of another application fails every login |
+| [unit-end-kills-replaced-process.md](unit-end-kills-replaced-process.md) | After a reload, `systemctl kill` lost a replaced process's close records and usage |
 | [unknown-field-gives-unlimited-token.md](unknown-field-gives-unlimited-token.md) | `CreateToken` with the JSON field `allow` returned a token without limits |
 | [unreachable-public-address.md](unreachable-public-address.md) | A gateway without its public link, address or routes stayed in the DNS answers |
 | [unread-ticket-resets-upload.md](unread-ticket-resets-upload.md) | With `terminate` and TLS 1.3, a client that sent and closed without a read lost its request |
@@ -431,8 +493,10 @@
 | [user-revocation-misses-address.md](user-revocation-misses-address.md) | `user revoke ADDRESS` left a login of that address |
 | [user-revocation-misses-sessions.md](user-revocation-misses-sessions.md) | `user revoke` missed sessions whose tokens the store no longer had |
 | [uuid-in-upper-case.md](uuid-in-upper-case.md) | A domain whose UUID was imported in upper case was not attached |
+| [vanished-published-client-is-reset-late.md](vanished-published-client-is-reset-late.md) | The guest of a vanished published client is reset up to a tenth of the client timeout late |
 | [verdict-before-first-claim.md](verdict-before-first-claim.md) | A guest was reset although the successor had its session |
 | [void-grant-strands-guest.md](void-grant-strands-guest.md) | A guest ran on a host whose grant was void |
+| [waiting-clients-affect-other-tenants.md](waiting-clients-affect-other-tenants.md) | One tenant's waiting clients make the others poll, and show in their retry delays |
 | [waiting-clients-take-capacity.md](waiting-clients-take-capacity.md) | The clients of a filtered backend took all of a gateway's sessions |
 | [watch-reads-damaged-record.md](watch-reads-damaged-record.md) | A watch that was behind returned a damaged record |
 | [window-probes-end-sessions.md](window-probes-end-sessions.md) | A client's outage ended its session after 28 s |
