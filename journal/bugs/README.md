@@ -102,6 +102,7 @@
 | [early-data-blames-gateway.md](early-data-blames-gateway.md) | `ssh` to a filtered port reported `gateway_lost` |
 | [early-host-timeout.md](early-host-timeout.md) | The host timeout counted silence from before a VM's arrival |
 | [early-removal-of-a-control-node-after-a-restore.md](early-removal-of-a-control-node-after-a-restore.md) | After a restore, the early removal of a control node leaves VMs on their former hosts |
+| [echo-test-accepts-only-an-abandoned-handshake.md](echo-test-accepts-only-an-abandoned-handshake.md) | The echo test waited for ever after a slow handshake with a gVisor guest |
 | [empty-and-octal-flags.md](empty-and-octal-flags.md) | `--allow ""` admitted every source, and `--port 0022` meant 18 |
 | [end-after-unsaved-arrival.md](end-after-unsaved-arrival.md) | A domain's end was missed after an unsaved or unseen arrival |
 | [end-in-post-copy-hangs-sessions.md](end-in-post-copy-hangs-sessions.md) | A domain that ends during post-copy leaves its sessions hanging |

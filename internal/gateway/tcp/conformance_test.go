@@ -210,12 +210,29 @@ func echo(conn net.Conn) error {
 	return err
 }
 
+// newEchoHandler is echo for a server that accepts again. After 2 s without an answer, the gateway resets
+// its handshake and repeats it, so the first connection may then fail before its first byte.
+func (d *driver) newEchoHandler() func(net.Conn) error {
+	start := time.Now()
+	return func(first net.Conn) error {
+		count, err := io.Copy(first, first)
+		if err == nil || count > 0 || time.Since(start) < 2*time.Second {
+			return err
+		}
+		second, err := d.peer.listener.Accept()
+		if err != nil {
+			return err
+		}
+		return errors.Join(echo(second), second.Close())
+	}
+}
+
 // exchangeEcho sends size bytes and half-closes. It calls step in each iteration, and grants a window while that returns true.
 func (d *driver) exchangeEcho(size int, step func() bool) {
 	d.t.Helper()
 	sent := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
-	wait, written, granted := d.serve(echo), 0, 0
+	wait, written, granted := d.serve(d.newEchoHandler()), 0, 0
 	d.runUntil(func() bool { return d.isConnected })
 	d.runUntil(func() bool {
 		if count := min(size-written, 1+d.random.IntN(30000)); count > 0 && written-d.acknowledged < 256<<10 {
