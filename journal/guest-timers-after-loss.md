@@ -89,4 +89,4 @@ The runs at 20% loss above precede this change.
 
 ## The metric
 
-Linux takes TSval from the socket's next departure time, so a pacing delay is a forward step. A stepped clock and a drained queue are forward steps too. So a step counts only if a bare ACK at least 50 ms later has the same TSval.
+Linux takes TSval from the socket's next departure time, so a pacing delay is a forward step. A stepped clock and a drained queue are forward steps too. So a step counts only if a bare ACK has the same TSval, and echoes a packet that left at least 20 ms after the step arrived. The first rule used the arrival of that ACK, which [gave false reports](bugs/late-read-reported-as-pacing-delay.md).

@@ -9,6 +9,8 @@ const (
 	segmentStepPeriod = 40 * time.Second
 	// minPacingDelay is the shortest delay that Owner.OnPacingDelay reports.
 	minPacingDelay = 100 * time.Millisecond
+	// minConstantTimestampTime is two ticks of the slowest timestamp clock of Linux.
+	minConstantTimestampTime = 20 * time.Millisecond
 )
 
 // guestPackets detects loss and pacing delays in the headers of a Linux guest, which gives the
@@ -30,11 +32,12 @@ type guestPackets struct {
 	segmentCount uint16
 }
 
-// addPacket returns the pacing delay that in confirms, or 0.
+// addPacket returns the pacing delay that in confirms, or 0. echoAge is the age of the gateway's timestamp that in echoes.
 //
 // Linux takes TSval from the socket's next departure time. So a pacing delay advances TSval by its length, and
 // keeps it constant in the bare ACKs until it ends. A stepped clock or a drained queue causes only the first of these effects.
-func (p *guestPackets) addPacket(in *incoming, isDuplicate bool, now time.Duration) (pacingDelay time.Duration) {
+// Only the echo shows that an ACK was sent later, since the gateway can read the packets of one flight at different times.
+func (p *guestPackets) addPacket(in *incoming, isDuplicate bool, echoAge, now time.Duration) (pacingDelay time.Duration) {
 	if isDuplicate {
 		p.duplicateAt = now
 	}
@@ -55,7 +58,7 @@ func (p *guestPackets) addPacket(in *incoming, isDuplicate bool, now time.Durati
 	case in.timestamp != p.timestamp:
 		p.timestampStep = subtractTimestamps(in.timestamp, p.timestamp) - (now - p.timestampAt)
 		p.timestamp, p.timestampAt = in.timestamp, now
-	case len(in.payload) == 0 && p.timestampStep >= minPacingDelay && now-p.timestampAt >= minPacingDelay/2:
+	case len(in.payload) == 0 && p.timestampStep >= minPacingDelay && now-echoAge-p.timestampAt >= minConstantTimestampTime:
 		pacingDelay, p.timestampStep = p.timestampStep, 0
 	}
 	return pacingDelay

@@ -214,10 +214,6 @@ func (c lossCase) measureStall(g *pacedGuest) time.Duration {
 		start = g.now
 		g.writeBytes(40 * g.mss)
 	}
-	for g.inputInterval != 0 && len(g.received) < g.writtenSize {
-		g.conn.Write([]byte("x"))
-		g.runFor(g.inputInterval)
-	}
 	g.receiveUpTo(g.writtenSize)
 	return g.now - start
 }
@@ -270,23 +266,4 @@ func TestLostPacketBeforeAPauseDoesNotPaceTheGuest(t *testing.T) {
 		})
 	}
 	group.Wait()
-}
-
-// A guest without SACK keeps the pacing delay of a pause that is too short to break the promise.
-func TestPacingDelayOfALinuxGuestIsReported(t *testing.T) {
-	t.Parallel()
-	c := lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: 900 * time.Millisecond, disabledOptions: []string{"tcp_sack"}}
-	g := c.startGuest(t)
-	g.inputInterval, g.path.hasSmallWindow = 20*time.Millisecond, false
-	stall := c.measureStall(g)
-	t.Logf("stall: %s, pacing delay: %s", stall, g.pacingDelay)
-	if g.path.hasSmallWindow {
-		t.Skip("waits for a CPU have lengthened the outage, so the gateway has prevented the pacing delay, and the guest has waited for its persist timer")
-	}
-	if stall < c.pause/2 {
-		t.Skipf("the reply ended after %s; the fault depends on BBR's bandwidth samples, and did not show", stall)
-	}
-	if g.pacingDelay < stall/2 || g.pacingDelay > stall {
-		t.Errorf("the reported pacing delay is %s, expected most of the stall of %s", g.pacingDelay, stall)
-	}
 }

@@ -49,8 +49,6 @@ type pausePath struct {
 	edge  int
 	// lastAck is the gateway's last packet.
 	lastAck []byte
-	// hasSmallWindow is set once the gateway has offered a window that the guest fills only at its persist timer.
-	hasSmallWindow bool
 	// queue holds the guest's packets while isPaused, as a TAP device does.
 	isPaused             bool
 	queue                [][]byte
@@ -74,7 +72,6 @@ func (path *pausePath) filterPacket(direction int, data []byte) bool {
 		path.windowScale = uint8(header.ParseSynOptions(segment.Options(), false).WS)
 	case direction == toGuest:
 		path.lastAck = append(path.lastAck[:0], data...)
-		path.hasSmallWindow = path.hasSmallWindow || int(segment.WindowSize())<<path.windowScale <= windowSlack
 		if path.edge != 0 {
 			window := max(0, path.edge-int(path.start.Size(seqnum.Value(segment.AckNumber())))) >> path.windowScale
 			segment.SetWindowSize(uint16(min(window, int(segment.WindowSize()))))
@@ -119,8 +116,6 @@ type pacedGuest struct {
 	socket *net.TCPConn
 	// writtenSize counts the application's bytes, and grantedSize is the end of the gateway's window.
 	writtenSize, grantedSize int
-	// inputInterval, if not 0, separates the bytes that a lossCase sends to the guest after the resume.
-	inputInterval time.Duration
 }
 
 // startPacedGuest returns after a bulk transfer and 30 small writes, with a path.edge that permits one more segment.

@@ -112,7 +112,8 @@ func (c *Conn) observeSegment(in *incoming, now time.Duration) {
 	if isCopy := int16(in.identification-c.guestPackets.identification) <= 0; kind == segmentDuplicate && !isCopy && !c.isPaused {
 		c.observeDuplicate(in, now)
 	}
-	if delay := c.guestPackets.addPacket(in, kind == segmentDuplicate, now); delay != 0 {
+	echoAge := subtractTimestamps(c.timestamps.read(now), in.timestampEcho)
+	if delay := c.guestPackets.addPacket(in, kind == segmentDuplicate, echoAge, now); delay != 0 {
 		c.owner.OnPacingDelay(delay)
 	}
 	showsOutage := kind != segmentOther && c.detectOutage(in, kind == segmentNew, now)

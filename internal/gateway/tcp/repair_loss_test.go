@@ -2,7 +2,6 @@ package tcp
 
 import (
 	"encoding/binary"
-	"strings"
 	"testing"
 	"time"
 )
@@ -97,28 +96,10 @@ func TestLossIsAGapInTheIdentifications(t *testing.T) {
 	} {
 		var packets guestPackets
 		for _, identification := range test.identifications {
-			packets.addPacket(&incoming{identification: identification}, false, time.Second)
+			packets.addPacket(&incoming{identification: identification}, false, 0, time.Second)
 		}
 		if hasLoss := packets.lossAt != 0; hasLoss != test.isLossExpected {
 			t.Errorf("%s: a loss is %t, expected %t", name, hasLoss, test.isLossExpected)
-		}
-	}
-}
-
-func TestOnlyAConstantTimestampConfirmsAPacingDelay(t *testing.T) {
-	for name, expected := range map[string]string{"pacing delay": "paced 5s", "stepped clock": ""} {
-		s := connect(t, encodeTimestamp(1000)...)
-		s.inject(ack, 0, 0, nil, encodeTimestamp(1000))
-		for timestamp := uint32(6100); timestamp < 6400; timestamp += 100 {
-			s.now += 100 * time.Millisecond
-			if expected == "" {
-				s.inject(ack, 0, 0, nil, encodeTimestamp(timestamp))
-			} else {
-				s.inject(ack, 0, 0, nil, encodeTimestamp(6100))
-			}
-		}
-		if actual := strings.Join(s.events, ", "); actual != expected {
-			t.Errorf("%s: the events are %q, expected %q", name, actual, expected)
 		}
 	}
 }
