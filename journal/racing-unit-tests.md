@@ -46,6 +46,23 @@ With the whole process stopped for 30 to 300 ms at a time, about a third of the 
 | Lost flight with a copy | 2.66 s, and 2.17 s in the unread log | The second segment of 32 bytes waited 150 ms for its ACK, which is a low rate sample. The guest then paced for 0.8 s or more. |
 | Second pause after a lost segment | 2.21 s | Each step of the SACK repair came 90 to 330 ms late, and the guest then paced for 1.5 s. |
 
+## The package was its own load
+
+On seven cores with busy loops and other packages' tests, `internal/gateway/tcp` failed in 4 of 7 runs, each time in another test with a Linux guest. In the three packet logs that reach back far enough, the driver had not run for 1.0 to 2.9 s while the guest's timers ran. The guest then retransmitted between two steps of the staging, or took the wait for a round trip, which gave `TestFirewallThatHasMissedADataPacketIsResynchronized` a timeout of 4.5 s. The fourth log begins after the cause.
+
+A wait of a second is not the kernel's scheduler with a few busy loops. The package began 112 bulk transfers of 2 MB at once and kept their bytes, beside gVisor's downloads. A profile had a third of its CPU time in the race detector's `MemoryAccessRangeT`, and the process spent as long in the kernel as outside it, which suggests page faults for shadow memory. I measured the longest unplanned wait of each of the 112 drivers after its bulk transfer, in one run of each step, on seven cores beside other packages' tests:
+
+| Step | Median | Longest | System CPU time |
+| --- | --- | --- | --- |
+| Before | 229 ms | 676 ms | 38 s |
+| The guests share one buffer, and the driver keeps none of their bytes | 248 ms | 1,309 ms | 13 s |
+| At most two bulk transfers at once | 43 ms | 104 ms | 16 s |
+| The three tests that saturate a CPU precede the parallel ones | 19 ms | 42 ms | 13 s |
+
+So the memory cost time, but the concurrency caused the waits. No limit or assertion changed, and the package takes about 3 s longer.
+
+The firewall's test needs two of the guest's timeouts, so it now repeats its first transfer until the guest's timeout is at most 300 ms. With a sleep of 0.9 s in that transfer, the timeout was 1.68 s before this change and 264 ms with it. The old test passed with that sleep too, so only the packet log shows the cause of its failure.
+
 ## The client's tests on a simulated clock
 
 `TestCrashAfterANewTransferStartsASearch` failed in both of its first two disturbed runs, probably because the search after a crash has 500 ms. Many other tests of the client assumed that a TLS handshake ends within the hedge delay of 300 ms. They now run in `testing/synctest` bubbles, over connections in memory. The package takes 3 s instead of 49, and covers the same 81.1% of statements.

@@ -7,8 +7,12 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/ovgate/ovgate/internal/gateway/tcp"
 	"github.com/ovgate/ovgate/internal/protocol/packet"
@@ -51,6 +55,8 @@ type driver struct {
 	idleTime time.Duration
 	// isIdle means that the last iteration of runUntil has read no packet.
 	isIdle bool
+	// hasAcceptedAgain means that the first connection of newEchoHandler was reset.
+	hasAcceptedAgain atomic.Bool
 }
 
 func (d *driver) OnConnected()                      { d.isConnected = true }
@@ -211,14 +217,21 @@ func echo(conn net.Conn) error {
 }
 
 // newEchoHandler is echo for a server that accepts again. After 2 s without an answer, the gateway resets
-// its handshake and repeats it, so the first connection may then fail before its first byte.
+// its handshake and repeats it, so the first connection may then be reset before its first byte.
 func (d *driver) newEchoHandler() func(net.Conn) error {
 	start := time.Now()
 	return func(first net.Conn) error {
-		count, err := io.Copy(first, first)
-		if err == nil || count > 0 || time.Since(start) < 2*time.Second {
+		firstByte := make([]byte, 1)
+		_, err := io.ReadFull(first, firstByte)
+		if err == nil {
+			_, err = first.Write(firstByte)
+			return errors.Join(err, echo(first))
+		}
+		// gVisor's error has Linux's text, but wraps no errno.
+		if !strings.HasSuffix(err.Error(), unix.ECONNRESET.Error()) || time.Since(start) < 2*time.Second {
 			return err
 		}
+		d.hasAcceptedAgain.Store(true)
 		second, err := d.peer.listener.Accept()
 		if err != nil {
 			return err
@@ -263,8 +276,8 @@ func TestEchoOverImpairedPath(t *testing.T) {
 	})
 }
 
+// It saturates the CPUs, so it precedes the parallel tests, whose Linux guests have real timers.
 func TestEchoThroughZeroWindows(t *testing.T) {
-	t.Parallel()
 	forEachPeer(t, guestEndpoint.Port(), func(_ *testing.T, d *driver) {
 		d.exchangeEcho(10<<20, func() bool { return d.now > 3*time.Second })
 	})

@@ -29,6 +29,22 @@ func (d *driver) controlListener(control func(descriptor int) error) {
 	}
 }
 
+// getGuestTimeout returns the guest's retransmission timeout.
+func (g *pacedGuest) getGuestTimeout() time.Duration {
+	raw, err := g.socket.SyscallConn()
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	var info *unix.TCPInfo
+	controlErr := raw.Control(func(descriptor uintptr) {
+		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	})
+	if err := errors.Join(controlErr, err); err != nil {
+		g.t.Fatal(err)
+	}
+	return time.Duration(info.Rto) * time.Microsecond
+}
+
 // startFirewall makes a Linux peer drop the packets that its connection tracking finds invalid.
 func (d *driver) startFirewall() {
 	const rules = "table inet filter { chain input { type filter hook input priority 0; ct state invalid drop; }; }"
@@ -77,6 +93,7 @@ func TestHandshakeThatAFirewallHasForgottenIsRepeated(t *testing.T) {
 func TestFirewallThatHasMissedADataPacketIsResynchronized(t *testing.T) {
 	t.Parallel()
 	const startupSize, flightSize, ackDistance = 70_000, 5000, 67_000
+	const maxGuestTimeout = 300 * time.Millisecond
 	for name, isMiddleOfWrite := range map[string]bool{"middle of a write": true, "start of a write": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -84,12 +101,15 @@ func TestFirewallThatHasMissedADataPacketIsResynchronized(t *testing.T) {
 			d.startFirewall()
 			d.useCongestionControl("cubic")
 			g := &pacedGuest{driver: d, socket: d.acceptSocket(), grantedSize: tcp.InitialWindow}
-			g.writeBytes(startupSize)
-			g.receiveUpTo(g.writtenSize)
-			if !isMiddleOfWrite {
-				g.conn.Write([]byte("a"))
+			// The repair takes two timeouts of the guest, so they must not include the driver's waits for a CPU.
+			for g.writtenSize == 0 || g.getGuestTimeout() > maxGuestTimeout {
+				g.writeBytes(startupSize)
+				g.receiveUpTo(g.writtenSize)
+				if !isMiddleOfWrite {
+					g.conn.Write([]byte("a"))
+				}
+				g.runFor(100 * time.Millisecond)
 			}
-			g.runFor(100 * time.Millisecond)
 
 			var overtaken []byte
 			g.filter = func(direction int, data []byte) bool {
@@ -117,9 +137,9 @@ func TestFirewallThatHasMissedADataPacketIsResynchronized(t *testing.T) {
 			g.conn.GrantWindow(tcp.InitialWindow)
 			g.writeBytes(tcp.InitialWindow)
 			start := g.idleTime
-			g.runUntil(func() bool { return len(g.received) >= g.writtenSize || g.idleTime-start > stallLimit })
+			g.runUntil(func() bool { return g.getReceivedSize() >= g.writtenSize || g.idleTime-start > stallLimit })
 			if stall := g.idleTime - start; stall > stallLimit {
-				t.Errorf("%d of %d bytes have arrived after %s", len(g.received), g.writtenSize, stall)
+				t.Errorf("%d of %d bytes have arrived after %s", g.getReceivedSize(), g.writtenSize, stall)
 			}
 		})
 	}

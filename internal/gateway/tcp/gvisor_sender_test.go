@@ -6,10 +6,11 @@ import (
 	"time"
 )
 
+// The tests in this file saturate a CPU each, so they precede the parallel tests, whose Linux guests have real timers.
+
 // Two segments for each retransmission timeout would take 20 s for the lost window. The periods
 // are primes, so that the scheduling delays fall between all of the guest's readings of its clock.
 func TestGVisorGuestRegainsItsRateAfterALostWindow(t *testing.T) {
-	t.Parallel()
 	const timeout = 8 * time.Second
 	cuts := map[string]func(packet []byte) bool{
 		"within a write": func(packet []byte) bool { return len(packet) > testMTU-100 },
@@ -38,7 +39,6 @@ func TestGVisorGuestRegainsItsRateAfterALostWindow(t *testing.T) {
 
 // A sender that takes the reordering for loss stays at about 60 kB/s, and would take over 30 s.
 func TestGVisorGuestKeepsItsRateWithJitter(t *testing.T) {
-	t.Parallel()
 	const size, timeout = 2 << 20, 20 * time.Second
 	d := startDownload(t, 40*time.Millisecond)
 	d.jitter = 40 * time.Millisecond

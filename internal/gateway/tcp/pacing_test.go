@@ -116,12 +116,23 @@ type pacedGuest struct {
 	socket *net.TCPConn
 	// writtenSize counts the application's bytes, and grantedSize is the end of the gateway's window.
 	writtenSize, grantedSize int
+	// discardedSize counts the bytes that receiveUpTo has removed from received.
+	discardedSize int
 }
+
+// startupData is shared, and no guest's bytes are kept. Under the race detector, they would add half to the package's CPU time.
+var startupData [2 << 20]byte
+
+// startupSlots limits the concurrent bulk transfers, so that they leave a CPU to the guests that are in a pause or a repair.
+var startupSlots = make(chan struct{}, 2)
 
 // startPacedGuest returns after a bulk transfer and 30 small writes, with a path.edge that permits one more segment.
 // BBR replaces its bandwidth estimate with the next sample once that estimate is 10 round trips old.
 func startPacedGuest(t *testing.T, algorithm string, disabledOptions []string, path *pausePath) *pacedGuest {
-	const startupSize, exchangeCount = 2 << 20, 30
+	const startupSize, exchangeCount = len(startupData), 30
+	startupSlots <- struct{}{}
+	releaseSlot := sync.OnceFunc(func() { <-startupSlots })
+	defer releaseSlot()
 	d := startDriver(t, newLinuxPeerFactory(disabledOptions...), guestEndpoint.Port())
 	g := &pacedGuest{driver: d, path: path, mss: testMTU - 52, grantedSize: tcp.InitialWindow}
 	if slices.Contains(disabledOptions, "tcp_timestamps") || slices.Contains(disabledOptions, "tcp_sack") {
@@ -132,8 +143,9 @@ func startPacedGuest(t *testing.T, algorithm string, disabledOptions []string, p
 	g.socket = d.acceptSocket()
 	path.edge = startupSize + exchangeCount + g.mss + windowSlack
 	g.writtenSize = startupSize
-	go func() { _, _ = g.socket.Write(make([]byte, startupSize)) }()
+	go func() { _, _ = g.socket.Write(startupData[:]) }()
 	g.receiveUpTo(g.writtenSize)
+	releaseSlot()
 	path.delay += path.exchangeDelay
 	for range exchangeCount {
 		g.receiveUpTo(g.writtenSize)
@@ -169,11 +181,14 @@ func (g *pacedGuest) writeBytes(size int) {
 	g.writtenSize += size
 }
 
+func (g *pacedGuest) getReceivedSize() int { return g.discardedSize + len(g.received) }
+
 func (g *pacedGuest) receiveUpTo(size int) {
 	g.runUntil(func() bool {
-		g.conn.GrantWindow(len(g.received) + tcp.InitialWindow - g.grantedSize)
-		g.grantedSize = len(g.received) + tcp.InitialWindow
-		return len(g.received) >= size
+		g.discardedSize, g.received = g.getReceivedSize(), g.received[:0]
+		g.conn.GrantWindow(g.discardedSize + tcp.InitialWindow - g.grantedSize)
+		g.grantedSize = g.discardedSize + tcp.InitialWindow
+		return g.discardedSize >= size
 	})
 }
 
@@ -238,7 +253,7 @@ func (c pacingCase) measureStall(t *testing.T) time.Duration {
 	}
 	if c.secondPause != 0 {
 		d.runUntil(func() bool {
-			return len(d.received) >= g.writtenSize || header.TCP(header.IPv4(path.lastAck).Payload()).WindowSize() == 1
+			return g.getReceivedSize() >= g.writtenSize || header.TCP(header.IPv4(path.lastAck).Payload()).WindowSize() == 1
 		})
 		d.conn.Pause()
 		d.runFor(c.secondPause)
