@@ -103,3 +103,7 @@ The overlay stops the only processor of `TestConcurrentDialsLeaveTheRunQueueShor
 | `TestConcurrentDialsLeaveTheRunQueueShort` | It measures Go's scheduler. |
 | `control`, `control/store`, `control/mirror`, `control/audit` | Embedded etcd has sockets and a disk. |
 | `sim`, `bench` | They start processes, or use the machine's monotonic clock, which those processes share. |
+
+## A listing that could never end
+
+`store.TestFollowListsPagesThenWatches` reads 101,000 records to compare them with a follower's. That takes 1.5 to 2.2 s with the race detector, and each attempt of `readRecords` had 5 s. etcd finishes an abandoned read, so once one attempt was late, each further one was slower. With the process stopped for a third of the time on overloaded cores, one run failed after 90 s of attempts, and a second was still in that step when its package timed out. The 5 s now cover only the linearizable read of one key, and the listing at that revision has the whole wait's 90 s.

@@ -242,7 +242,14 @@ func readRecords(t testing.TB, opened *store.Store) map[string]string {
 	waitUntil(t, "a linearizable read succeeds", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
-		response, err := opened.Client().Get(ctx, recordPrefix, clientv3.WithPrefix())
+		// Only the wait for a quorum has that timeout. A listing can take longer, and etcd finishes each abandoned one.
+		current, err := opened.Client().Get(ctx, recordPrefix)
+		if err != nil {
+			return false
+		}
+		listingContext, cancelListing := context.WithTimeout(t.Context(), testTimeout)
+		defer cancelListing()
+		response, err := opened.Client().Get(listingContext, recordPrefix, clientv3.WithPrefix(), clientv3.WithRev(current.Header.Revision), clientv3.WithSerializable())
 		if err != nil {
 			return false
 		}
