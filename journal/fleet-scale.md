@@ -426,3 +426,7 @@ The series took about 495 core-hours, of which runs that we aborted and waits be
 In the first, the hypervisor took 2.4 of the 4 cores of one gateway machine, and its tunnel's queue grew to between 50 and 109 s. It became degraded, and got sessions again when that ended. After the load had stopped, about 45% of what it received were clients' polls, SYNs and RSTs. The client takes 4 s for the longest possible answer, so beyond that its rate no longer falls. The four sessions of the fifth series were also on a degraded gateway, and may have been late in this way. That is a resemblance, not a trace.
 
 The second run is not a fix: it had better machines. Its gap of 11 s was also on a machine that became degraded, and whose link dropped packets. Both runs reported sessions on a drained node, as the fifth series did.
+
+## Eighth series
+
+Since the seventh series, the client's backoff outlasts its process, its rate falls beyond answers of 4 s, and gateways check each guest for a rollback after a move. None of that has run on more than one machine. The questions are those of the seventh series, on the same 90 machines: does every promise hold in `gentrix.yaml` and `gentrix-reboot.yaml`, does the check for a rollback reset any of 300,000 healthy sessions, and do 280,000 sessions recover from a zone's loss? 1,000,000 sessions follow only if that rehearsal passes.
