@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 )
 
@@ -84,11 +83,11 @@ func (pacer *pacer) recordBrokerFailure(startedAt time.Duration) {
 		step = stampedeBackoffStep
 	}
 	state.limit, state.expectsStampede = min(max(state.limit+step, outageBackoffStep), maxBrokerBackoff), false
-	state.retryAt, state.storedRetryAt = now+rand.N(state.limit), 0
+	state.retryAt, state.storedRetryAt = now+pacer.getJitter(state.limit), 0
 	state.activeUntil = state.retryAt + maxBrokerBackoff
 	state.probeAt = state.retryAt
 	if state.limit > outageBackoffStep && pacer.passesDatagrams.Load() {
-		state.probeAt = now + rand.N(state.limit/probesPerBackoff)
+		state.probeAt = now + pacer.getJitter(state.limit/probesPerBackoff)
 	}
 }
 

@@ -11,17 +11,21 @@ import (
 	"connectrpc.com/connect"
 )
 
+func getMeanJitter(limit time.Duration) time.Duration { return limit / 2 }
+
 // The brokers complete the TCP handshake after a round trip, and never answer. One of 1.04 s has needed a second SYN.
 func TestDialsBackOffWhileNoBrokerAnswers(t *testing.T) {
-	// Without a sign of congestion, each request has one hedge and lasts for attemptTimeout.
-	const ms, duration, congestionLimit = time.Millisecond, 10 * time.Minute, 120
-	const silenceLimit = int64(2 * duration / attemptTimeout)
+	// Each request has one hedge, lasts for attemptTimeout, and is followed by half of the backoff's limit.
+	// The end of the test interrupts one request, and the three before the limit is maxBrokerBackoff have shorter waits.
+	const ms, duration = time.Millisecond, 10 * time.Minute
+	const silenceLimit = 2 * int64(1+duration/(attemptTimeout+outageBackoffStep/2))
+	const congestionLimit = 2 * int64(4+duration/(attemptTimeout+maxBrokerBackoff/2))
 	for roundTrip, connectionLimit := range map[time.Duration]int64{
-		40 * ms: silenceLimit, 600 * ms: silenceLimit, 1040 * ms: congestionLimit, 2000 * ms: congestionLimit, time.Hour: silenceLimit,
+		40 * ms: silenceLimit, 600 * ms: silenceLimit / 2, 1040 * ms: congestionLimit, 2000 * ms: congestionLimit, time.Hour: silenceLimit,
 	} {
 		runSubtestInBubble(t, roundTrip.String(), func(t *testing.T) {
 			var connectionCount atomic.Int64
-			options := Options{FreshBrokerConnection: true, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			options := Options{FreshBrokerConnection: true, getJitter: getMeanJitter, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 				connectionCount.Add(1)
 				select {
 				case <-time.After(roundTrip):

@@ -41,6 +41,7 @@ type pacer struct {
 	// passesDatagrams is set from the answer to a datagram until a change of the route, a subscription's retry without
 	// an answer, or a prompt answer over TCP that follows datagramAnsweredAt by attemptTimeout.
 	passesDatagrams atomic.Bool
+	getJitter       func(limit time.Duration) time.Duration
 
 	// mutex also guards the budgets. All times are values of readClock.
 	mutex sync.Mutex

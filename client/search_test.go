@@ -246,3 +246,29 @@ func TestLossOfAHolder(t *testing.T) {
 		}
 	}
 }
+
+// The gateway that reports the session refuses TCP connections, and then dies. Another one is unreachable, so no round denies the session.
+func TestFailoverResumesOnceASearchNoLongerFindsTheSession(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet, _ := startFailoverFleet(t, 50)
+		origin, finder, successor, unreachable := fleet.gateways[0], fleet.gateways[1], fleet.gateways[2], fleet.gateways[3]
+		var reportCount atomic.Int64
+		finder.trace.Store(frame.TraceHeld)
+		finder.onTrace.Store(new(func() { reportCount.Add(1) }))
+		time.Sleep(time.Second)
+		origin.isDown.Store(true)
+		unreachable.isDown.Store(true)
+		for _, gateway := range []*fakeGateway{origin, finder, unreachable} {
+			gateway.listener.Close()
+		}
+		fleet.leg.reset()
+		if time.Sleep(2 * searchInterval); reportCount.Load() == 0 {
+			t.Fatal("no search has found the session")
+		}
+		origin.issueVerdict(false)
+		finder.issueVerdict(false)
+		if _, attach := successor.acceptAttach(); attach.Failover == nil {
+			t.Errorf("the client sent %v, expected a failover", attach)
+		}
+	})
+}

@@ -14,30 +14,39 @@ import (
 
 // Each dial has a new Client, as each run of a command does. The brokers' links have a queue of 2 s, and they never answer.
 func TestBackoffOutlastsItsClient(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		const duration, connectionLimit = time.Hour, 600
-		var connectionCount atomic.Int64
-		options, cluster := Options{FallbackCache: &FallbackCache{}}, newFakeCluster(t)
-		witness := startWitness(t)
-		witness.delay.Store(int64(2 * time.Second))
-		options.FreshBrokerConnection, options.DialContext = true, func(ctx context.Context, network, address string) (net.Conn, error) {
-			if network == "tcp" {
-				connectionCount.Add(1)
+	// Without the stored backoff, each dial has two requests.
+	const duration, initialCount = time.Hour, 10
+	for name, test := range map[string]struct {
+		passesDatagrams bool
+		connectionLimit int64
+	}{
+		"late probe": {true, initialCount + int64(duration/(attemptTimeout+maxBrokerBackoff/2))},
+		"no UDP":     {false, initialCount + int64(duration/DefaultConnectTimeout)},
+	} {
+		runSubtestInBubble(t, name, func(t *testing.T) {
+			var connectionCount atomic.Int64
+			options, cluster := Options{FallbackCache: &FallbackCache{}, getJitter: getMeanJitter}, newFakeCluster(t)
+			witness := startWitness(t)
+			witness.delay.Store(int64(2 * time.Second))
+			options.FreshBrokerConnection, options.DialContext = true, func(ctx context.Context, network, address string) (net.Conn, error) {
+				if network == "tcp" {
+					connectionCount.Add(1)
+				}
+				if network == "udp" && test.passesDatagrams {
+					address = witness.address
+				}
+				return newSlowDialer("tcp", 2*time.Second, 0)(ctx, network, address)
 			}
-			if network == "udp" {
-				address = witness.address
+			brokers := []string{listenFake(t, "tcp").Addr().String(), listenFake(t, "tcp").Addr().String()}
+			for end := time.Now().Add(duration); time.Now().Before(end); {
+				_, err := cluster.newClient(options, brokers...).Dial(t.Context(), testTarget)
+				expectCode(t, err, CodeIngressUnavailable)
 			}
-			return newSlowDialer("tcp", 2*time.Second, 0)(ctx, network, address)
-		}
-		brokers := []string{listenFake(t, "tcp").Addr().String(), listenFake(t, "tcp").Addr().String()}
-		for end := time.Now().Add(duration); time.Now().Before(end); {
-			_, err := cluster.newClient(options, brokers...).Dial(t.Context(), testTarget)
-			expectCode(t, err, CodeIngressUnavailable)
-		}
-		if count := connectionCount.Load(); count > connectionLimit {
-			t.Errorf("the clients opened %d connections in %s, expected at most %d", count, duration, connectionLimit)
-		}
-	})
+			if count := connectionCount.Load(); count > test.connectionLimit {
+				t.Errorf("the clients opened %d connections in %s, expected at most %d", count, duration, test.connectionLimit)
+			}
+		})
+	}
 }
 
 // The directory's sweep compares the clock with the files' times, so this test has no simulated clock.

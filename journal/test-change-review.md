@@ -267,3 +267,13 @@ With the narrower rule, both simulations ran the 5,000 seeds from 100,000 on. On
 | `TestPacingDelayOfALinuxGuestIsReported` skips after a small window (669e2ef4) | **Looser** | The product's own behavior selects the skip, so a gateway that always offered that window would pass. It skipped in none of 10 runs. |
 | The lineage test lost its case of a rewritten first flight (11a63d2d) | Yes | A new test has both outcomes. That change compares the payload, which shows that the remaining rollback is no limit. |
 | The tests of usage, and the cluster of degraded gateways in CI | Stricter | They have more cases. |
+
+## Tests that were restored afterwards
+
+| Test | Now |
+| --- | --- |
+| `TestDialsBackOffWhileNoBrokerAnswers` | Every wait is the mean of its jitter, so the limits follow from the constants: 70 connections instead of 120 in a congestion, 121 instead of 300 at a round trip of 600 ms, and 242 instead of 300 in a silence. The client opens 38 to 64, 87 or 91, and 241. The former 120 for a silence [contradicts a prompt dial after an outage](bugs/backoff-ends-with-its-process.md). |
+| `TestBackoffOutlastsItsClient` | It covers a client without UDP again. The limits are 199 connections with a late probe and 370 without UDP, instead of 600. |
+| The cases "shared queues" and "one longer route" | The undoing of c7e885b8 had dropped them. They are in `TestSharedQueuesOrALongerRouteDegradeNoGateway`. |
+| `TestKnownBugHeartbeatsHideAnUploadThatWaits` | It had accepted any error, and now requires a timeout and an open session. |
+| `TestFailoverResumesOnceASearchNoLongerFindsTheSession` | It is new, and fails in 20 of 20 runs if a search does not clear `isFound`. The earlier test had only set that field. |

@@ -23,6 +23,6 @@ The backoff of a mere silence, and the expectation of a stampede after a gateway
 
 **Left.** In a queue of over 4 s, no request sees a sign of a stampede, so the limit falls to 2 s. By arithmetic even the limit of 30 s would not drain that link, because each abandoned connection draws repeated SYN-ACKs and RSTs. The next thing to try is to send no request while probes are late, where datagrams have passed. `client.TestKnownBugDeepQueueOfTheBrokersCausesNoBackoff` shows it.
 
-For the same reason, `TestDialsBackOffWhileNoBrokerAnswers` still allows a silent client 300 connections in ten minutes, and not its former 120. A dial that succeeds within 7 s of an outage's end needs a request every 5 s, and that needs a hedge if a broker stays down. That makes about 240.
+For the same reason, `TestDialsBackOffWhileNoBrokerAnswers` allows a silent client 242 connections in ten minutes, and not its former 120. A dial that succeeds within 7 s of an outage's end needs a request every 5 s, and that needs a hedge if a broker stays down. That makes about 240.
 
-**Tests.** `client.TestBackoffOutlastsItsClient` (about 870 connections in an hour if the entry is lost, at most 600 with it), `TestStateDirectoryKeepsTheBackoffUntilABrokerAnswers`, `TestStoredBackoffEndsWithAPromptProbe`, `TestNewRouteEndsTheBackoffWithoutASession`, `TestInvalidStoredBackoffDelaysNoDial` and `traffic.TestEachAttemptOfADialIsRecorded`.
+**Tests.** `client.TestBackoffOutlastsItsClient` (with the mean jitter, 182 connections in an hour, or 362 without UDP), `TestStateDirectoryKeepsTheBackoffUntilABrokerAnswers`, `TestStoredBackoffEndsWithAPromptProbe`, `TestNewRouteEndsTheBackoffWithoutASession`, `TestInvalidStoredBackoffDelaysNoDial` and `traffic.TestEachAttemptOfADialIsRecorded`.

@@ -13,7 +13,7 @@
 
 The independent test of this fix found that a session with failover still waited for up to 34 s. Each due attempt went to its failover, which failed for lack of a broker. A failover now starts no connection from a gateway's report of the session until a search denies it (`TestFailoverMakesWayForAFoundSession`).
 
-A search that has found the session also holds back a failover, which would need the broker. At first that lasted until every gateway had denied the session. The independent test of that change found sessions that hung, because the gateway with the session had died and another was unreachable. It now ends with the first round that does not find the session (`TestFailoverMakesWayForAFoundSession`).
+A search that has found the session also holds back a failover, which would need the broker. At first that lasted until every gateway had denied the session. The independent test of that change found sessions that hung, because the gateway with the session had died and another was unreachable. It now ends with the first round that does not find the session (`TestFailoverResumesOnceASearchNoLongerFindsTheSession`).
 
 **Cost.** A key generation for each session, and 64 bytes.
 

@@ -1,7 +1,9 @@
 package failures
 
 import (
+	"errors"
 	"net"
+	"os"
 	"strconv"
 	"testing"
 	"time"
@@ -51,7 +53,13 @@ func TestKnownBugHeartbeatsHideAnUploadThatWaits(t *testing.T) {
 	session := bed.guest.OpenThrough(bed.newClient(client.Options{}), victim)
 	port := strconv.Itoa(session.Client.LocalAddr().(*net.TCPAddr).Port)
 	bed.dropPackets(victim, "tcp sport "+port+" tcp flags & psh == psh")
-	if session.Upload(1, 8*time.Second) == nil {
-		t.Error("the session has replaced its connection, so the bug is fixed")
+	switch err := session.Upload(1, 8*time.Second); {
+	case err == nil:
+		t.Fatal("the session has replaced its connection, so the bug is fixed")
+	case !errors.Is(err, os.ErrDeadlineExceeded):
+		t.Fatalf("the upload failed with %v, expected a timeout", err)
+	}
+	if err := session.CheckOpen(); err != nil {
+		t.Error(err)
 	}
 }

@@ -116,12 +116,37 @@ func TestEarlierSaturationExcusesNoRandomLoss(t *testing.T) {
 	}
 }
 
+// getLosslessQueueDelay returns the round trip of a slow link to which a few downloads have adapted.
+func getLosslessQueueDelay(now time.Duration) time.Duration {
+	return 130*time.Millisecond + now.Truncate(time.Second)%(4*time.Second)/40
+}
+
+func TestSharedQueuesOrALongerRouteDegradeNoGateway(t *testing.T) {
+	for name, test := range map[string]struct {
+		gatewayCount int
+		getDelay     func(now time.Duration) time.Duration
+	}{
+		"shared queues":    {3, getLosslessQueueDelay},
+		"one longer route": {1, func(time.Duration) time.Duration { return 140 * time.Millisecond }},
+	} {
+		isDegraded, _ := simulateQueues(3, func(index int, now time.Duration) time.Duration {
+			if index >= test.gatewayCount || now < 10*time.Second {
+				return time.Millisecond
+			}
+			return test.getDelay(now)
+		})
+		if slices.Contains(isDegraded, true) {
+			t.Errorf("%s: isDegraded is %v, expected no degraded gateway", name, isDegraded)
+		}
+	}
+}
+
 func TestKnownBugQueueWithoutLossDegradesNoGateway(t *testing.T) {
 	isDegraded, _ := simulateQueues(3, func(index int, now time.Duration) time.Duration {
 		if index > 0 || now < 10*time.Second {
 			return time.Millisecond
 		}
-		return 130*time.Millisecond + now.Truncate(time.Second)%(4*time.Second)/40
+		return getLosslessQueueDelay(now)
 	})
 	if isDegraded[0] {
 		t.Error("the gateway with the queue is degraded, so the bug is fixed")
