@@ -113,8 +113,14 @@ func (all *endDeliveries) waitForResults() {
 // confirmEnd follows the session's End frame, and closes c. It does not block.
 func (c *connection) confirmEnd(isSent bool, mode endMode) {
 	conn, removeResult := c.session, func() {}
-	if mode == endByResult {
+	switch mode {
+	case endByResult:
 		removeResult = conn.client.ends.addResult()
+	case endByDialTimeout:
+		// The gateway may be lost, and the dial may succeed elsewhere. A later Close must not wait then.
+		removeResult = sync.OnceFunc(conn.client.ends.addResult())
+		time.AfterFunc(resultConfirmationTimeout, removeResult)
+	case endByFailure, endByAbort:
 	}
 	go func() {
 		defer removeResult()

@@ -175,6 +175,43 @@ func TestCloseOfTheClientWaitsForTheAckOfEnd(t *testing.T) {
 	}
 }
 
+// The dial's connection is lost without a reset, and the program closes its Client after closeDelay.
+func TestCloseWaitsForTheEndOfAnUnansweredEarlyDial(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		isAcknowledged       bool
+		closeDelay, expected time.Duration
+	}{
+		"ack":        {true, 0, silenceThreshold},
+		"no ack":     {false, 0, resultConfirmationTimeout},
+		"late close": {false, resultConfirmationTimeout, 0},
+	} {
+		runSubtestInBubble(t, name, func(t *testing.T) {
+			fleet := newFakeFleet(t, 1)
+			fleet.sendSuccess(nil)
+			client, gateway, durations := fleet.conn.client, fleet.gateways[0], make(chan time.Duration, 1)
+			go func() {
+				_, _, err := client.DialEarly(t.Context(), testTarget, func(buffer []byte) int { return copy(buffer, "request") })
+				time.Sleep(test.closeDelay)
+				start := time.Now()
+				if closeErr := client.Close(); GetCode(err) != CodeGatewayLost || closeErr != nil {
+					t.Errorf("the dial returned %v and Close %v, expected %s and nil", err, closeErr, CodeGatewayLost)
+				}
+				durations <- time.Since(start).Truncate(10 * time.Millisecond)
+			}()
+			var open ovgatev1.Open
+			gateway.acceptMessage(frame.TypeOpen, &open)
+			fleet.key = (*[ed25519.PublicKeySize]byte)(open.AttachKey)
+			if leg, _ := gateway.acceptEnd(); test.isAcknowledged {
+				leg.send(endAckFrame)
+			}
+			if duration := receive(t, durations); duration != test.expected {
+				t.Errorf("Close took %v, expected %v", duration, test.expected)
+			}
+		})
+	}
+}
+
 func (leg *gatewayLeg) isOpen() bool {
 	synctest.Wait()
 	check(leg.t, leg.SetReadDeadline(time.Now().Add(time.Millisecond)))

@@ -238,6 +238,8 @@ const (
 	endByResult
 	// endByAbort repeats End until it is confirmed, so that the gateway resets the guest.
 	endByAbort
+	// endByDialTimeout is endByAbort for a DialEarly, whose process may exit next. Client.Close waits for it.
+	endByDialTimeout
 )
 
 // endSession completes failure, which is nil for an orderly end, with the session's identity. Only the first call has an effect.
@@ -250,7 +252,7 @@ func (conn *Conn) endSession(failure *Error, mode endMode) {
 	conn.isEnding = true
 	c, state, canReattach := conn.current, conn.reattachment, conn.canReattach
 	// The Opened frame of an aborted dial may be on its way.
-	mayHold := canReattach || (mode == endByAbort && !conn.isOpened && conn.heardAt != 0)
+	mayHold := canReattach || ((mode == endByAbort || mode == endByDialTimeout) && !conn.isOpened && conn.heardAt != 0)
 	sendsEnd := mayHold && c.state != stateLost
 	needsConfirmation := mayHold && mode != endByFailure && !c.end.isComplete()
 	if needsConfirmation {
