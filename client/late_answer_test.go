@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -295,6 +296,29 @@ func TestUnreachableGatewayTakesFewSlotsOfAProxy(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRefusalOfTheProxyIsNamedOnceAndTheSessionContinues(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		var isRefusing atomic.Bool
+		proxy := newServer(t, listenFake(t, "tcp"), http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(http.StatusProxyAuthRequired)
+		}))
+		proxy.Start()
+		fleet := newFakeFleetWithOptions(t, 3, Options{FreshBrokerConnection: true, Proxy: func(*http.Request) (*url.URL, error) {
+			if !isRefusing.Load() {
+				return nil, nil
+			}
+			return &url.URL{Scheme: "http", Host: proxy.Listener.Addr().String(), User: url.UserPassword("alice", "secret")}, nil
+		}})
+		isRefusing.Store(true)
+		time.Sleep(time.Minute)
+		if line := receive(t, fleet.warnings); !strings.Contains(line, "407 Proxy Authentication Required") || strings.Contains(line, "secret") || len(fleet.warnings) > 0 {
+			t.Errorf("logged %q and %d further lines, expected one warning with the status and without the password", line, len(fleet.warnings))
+		}
+		isRefusing.Store(false)
+		fleet.gateways[0].adoptSession()
+	})
 }
 
 // A restarted node states no silence for a gateway that it has never heard, and lacks the verdict.

@@ -10,6 +10,6 @@
 
 **Cost.** After an outage beyond the proxy, a session continues up to 8 s late, and each lost witness beyond four delays a reset by 8 s.
 
-**Open.** While the proxy's whole uplink is down, a client with three brokers still sends five requests in 8 s. A refused password is still repeated at that rate, and no warning names the status.
+**Open.** While the proxy's whole uplink is down, a client with three brokers still sends five requests in 8 s. A refused password is still repeated at that rate, [with a warning](proxy-refusal-looks-like-an-outage.md).
 
 **Test.** `TestUnreachableGatewayTakesFewSlotsOfAProxy` in `client`.
