@@ -120,6 +120,35 @@ func TestOnlyAStandardErrorDeletesTheRefreshToken(t *testing.T) {
 	}
 }
 
+func TestRefreshTokenOfALateAnswerIsSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const answerDelay = 4 * earlyTimeout
+		ctx := answerFunc(func(request *http.Request) (int, string) {
+			select {
+			case <-time.After(answerDelay):
+				return http.StatusOK, grantBody
+			case <-request.Context().Done():
+				return http.StatusGatewayTimeout, "{}"
+			}
+		}).newContext(t)
+		file, start := saveDueLogin(t, ""), time.Now()
+		if err := file.Renew(ctx, "secret", time.Minute, acceptExchange); err != nil || time.Since(start) != earlyTimeout {
+			t.Fatalf("the renewal returned %v after %v, expected nil after %v", err, time.Since(start), earlyTimeout)
+		}
+		lock := file.newLock()
+		defer lock.Close()
+		if isLocked, err := lock.TryLock(); isLocked || err != nil {
+			t.Errorf("TryLock returned %t and %v during the request, expected false", isLocked, err)
+		}
+		time.Sleep(answerDelay)
+		isLocked, lockErr := lock.TryLock()
+		login, err := file.Load("secret")
+		if err := errors.Join(lockErr, err); err != nil || !isLocked || login.RefreshToken != "next" {
+			t.Errorf("the login is %+v with error %v, and TryLock returned %t, expected the next refresh token and true", login, err, isLocked)
+		}
+	})
+}
+
 func TestDeviceFlowUsesPKCEOnlyIfRequired(t *testing.T) {
 	for _, isRequired := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {

@@ -141,7 +141,18 @@ func (file File) Renew(ctx context.Context, token string, timeout time.Duration,
 			return fmt.Errorf("wait for another command's renewal, which has locked %s: %w", lock.Path(), err)
 		}
 	}
-	defer lock.Close()
+	// lateAnswer is nil, or is closed once a request to the provider that has outlasted timeout has ended.
+	var lateAnswer <-chan struct{}
+	defer func() {
+		if lateAnswer == nil {
+			lock.Close()
+			return
+		}
+		go func() {
+			<-lateAnswer
+			lock.Close()
+		}()
+	}()
 	if login, err = file.Load(token); login == nil || !login.isDue() {
 		return err
 	}
@@ -150,7 +161,10 @@ func (file File) Renew(ctx context.Context, token string, timeout time.Duration,
 	// A refresh token is spent only if its successor can be saved.
 	login.RenewAt = time.Now().Add(earlyRetryDelay)
 	if err = file.save(login); err == nil {
-		err = file.renewLocked(ctx, login, token, exchange)
+		var idToken string
+		if idToken, lateAnswer, err = file.waitForIDToken(ctx, login); err == nil {
+			err = file.exchangeIDToken(ctx, login, token, idToken, exchange)
+		}
 	}
 	if login.isValid() {
 		return nil
@@ -158,11 +172,26 @@ func (file File) Renew(ctx context.Context, token string, timeout time.Duration,
 	return err
 }
 
-func (file File) renewLocked(ctx context.Context, login *Login, token string, exchange Exchange) error {
-	idToken, err := file.obtainIDToken(ctx, login)
-	if err != nil {
-		return err
+// waitForIDToken is obtainIDToken, but the end of ctx ends only the wait, because the provider may have replaced the refresh token.
+// The request then continues for up to requestTimeout, and needs the lock until lateAnswer is closed.
+func (file File) waitForIDToken(ctx context.Context, login *Login) (idToken string, lateAnswer <-chan struct{}, err error) {
+	var obtained string
+	var obtainErr error
+	updated, done := *login, make(chan struct{})
+	go func() {
+		defer close(done)
+		obtained, obtainErr = file.obtainIDToken(context.WithoutCancel(ctx), &updated)
+	}()
+	select {
+	case <-done:
+		*login = updated
+		return obtained, nil, obtainErr
+	case <-ctx.Done():
+		return "", done, fmt.Errorf("the provider did not answer: %w", ctx.Err())
 	}
+}
+
+func (file File) exchangeIDToken(ctx context.Context, login *Login, token, idToken string, exchange Exchange) error {
 	lifetime, err := exchange(ctx, login.Tenant, idToken)
 	if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodePermissionDenied {
 		// The broker has expired the token, because the user has no role.
