@@ -113,9 +113,9 @@ func (proxy *sshProxy) beginSession(scope sshconfig.Scope, signals chan<- os.Sig
 	return nil
 }
 
-// preventSharing lets the ssh with settings start a master connection only at a socket of scope.
+// preventSharing lets the ssh with settings start a master connection only at a socket of scope, or of one command.
 func (proxy *sshProxy) preventSharing(scope sshconfig.Scope, settings sshconfig.ClientSettings) error {
-	if settings.MasterPath == "" || scope.HasSocket(settings.MasterPath) {
+	if settings.MasterPath == "" || scope.HasSocket(settings.MasterPath) || sshconfig.IsCopyIDSocket(settings.MasterPath) {
 		return nil
 	}
 	if !settings.IsMasterOptional {

@@ -213,3 +213,24 @@ func TestSSHSharesNoConnectionThatRunsThroughAVM(t *testing.T) {
 		expectFailure(t, err, "invalid_config: ssh would start a master connection")
 	}
 }
+
+// These are the commands of "ssh-copy-id -s", which itself would change the authorized keys of this machine's user.
+func TestSSHStartsAMasterOnlyAtTheSocketOfOneCopyID(t *testing.T) {
+	user, home := newSSHUser(t, false), createSocketDirectory(t)
+	runSSH := func(path string, arguments ...string) error {
+		_, err := harness.Run(user.cluster.NewCommand("ssh", slices.Concat([]string{"-F", user.configPath, "-S", path}, arguments)...))
+		return err
+	}
+	for name, isAllowed := range map[string]bool{
+		"ssh-copy-id.a1B2c3D4e5/master-conn": true, "ssh-copy-id.a1B2c3D4e5/master-conn-db": false, "ssh-copy-id.db/master-conn": false, "master-conn": false,
+	} {
+		path := filepath.Join(home, ".ssh", name)
+		check(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		t.Cleanup(func() { _ = runSSH(path, "-O", "exit", "ignored") }) // It fails unless a master has started.
+		if err := runSSH(path, "-f", "-N", "-M", "Box.ovgate"); !isAllowed {
+			expectFailure(t, err, "invalid_config: ssh would start a master connection")
+		} else {
+			check(t, errors.Join(err, runSSH(path, "ignored", "true")))
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,6 +43,12 @@ func (scope Scope) formatSocketPrefix() string {
 func (scope Scope) HasSocket(path string) bool {
 	return strings.HasPrefix(filepath.Base(path), scope.formatSocketPrefix())
 }
+
+// copyIDSocketPattern matches the control socket of "ssh-copy-id -s", whose directory mktemp has created for that run.
+var copyIDSocketPattern = regexp.MustCompile(`/\.ssh/ssh-copy-id\.[0-9A-Za-z]{10}/master-conn$`)
+
+// IsCopyIDSocket reports whether only one run of ssh-copy-id, and so one destination, uses the control socket at path.
+func IsCopyIDSocket(path string) bool { return copyIDSocketPattern.MatchString(path) }
 
 // ReplaceControlPath returns the arguments of ssh, with the scope's control socket if the user's settings name a socket.
 // leading ends with the destination, and trailing has the user's options and then the remote command.
