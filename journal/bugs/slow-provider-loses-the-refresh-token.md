@@ -1,6 +1,6 @@
 # A slow provider left a login without a valid refresh token
 
-**Found by** reading. It was a known issue of 0.2.0.
+**Found by** the known issues of 0.2.0, which list it without a test.
 
 **Symptom.** A provider that rotates refresh tokens took over 5 s for a renewal. The login then ended at its expiry.
 

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A proxy that refuses every broker and gateway with 401 or 407 should fail the command at once. The proxy restarts with a new password
-# during a session. The client then repeats the old password several times a second, never names the status, and waits for 12 h.
+# during a session. The client then keeps repeating the old password, and waits for 12 h.
 # CONTROL=1: the proxy restarts with the same password.
 source "$(dirname "$0")/proxy_lib.sh"
 ovgate-sim vm exec web -- socat TCP-LISTEN:80,fork,reuseaddr EXEC:cat 2> /dev/null &
