@@ -108,7 +108,10 @@ func (app *application) buildSSHArguments(destination string, extra []string) ([
 	if err != nil {
 		return nil, err
 	}
-	return app.getSSHScope(config, vm).ReplaceControlPath(getSSHHome(), append(arguments, vm+sshconfig.HostSuffix), extra), nil
+	if arguments, err = app.getSSHScope(config, vm).ReplaceControlPath(getSSHHome(), append(arguments, vm+sshconfig.HostSuffix), extra); err != nil {
+		return nil, newFailure(codeInvalidConfig, "give -S or ControlPath a shorter directory", "%v", err)
+	}
+	return arguments, nil
 }
 
 // getSSHScope returns the scope of this run's session with vm.

@@ -52,7 +52,8 @@ func IsCopyIDSocket(path string) bool { return copyIDSocketPattern.MatchString(p
 
 // ReplaceControlPath returns the arguments of ssh, with the scope's control socket if the user's settings name a socket.
 // leading ends with the destination, and trailing has the user's options and then the remote command.
-func (scope Scope) ReplaceControlPath(home string, leading, trailing []string) []string {
+// A directory that is too long for the socket turns sharing off, or is an error if the command needs a master connection.
+func (scope Scope) ReplaceControlPath(home string, leading, trailing []string) ([]string, error) {
 	optionCount, values := parseOptions(trailing)
 	addOptions := func(options ...string) []string {
 		return slices.Concat(leading, trailing[:optionCount], options, trailing[optionCount:])
@@ -65,19 +66,23 @@ func (scope Scope) ReplaceControlPath(home string, leading, trailing []string) [
 	settings := querySettings(addOptions(userOptions...)...)
 	path := settings["controlpath"]
 	if path == "" || path == "none" {
-		return addOptions()
+		return addOptions(), nil
 	}
 	nameParts := []string{path}
 	// -S selects one master, which a later command such as "-O exit" names without its user and port.
 	if values['S'] == "" {
 		nameParts = append(nameParts, settings["user"], settings["port"])
 	}
-	path = filepath.Join(filepath.Dir(path), scope.formatSocketPrefix()+formatDigest(4, nameParts...))
-	if len(path) > maxControlPathSize {
+	directory, name := filepath.Dir(path), scope.formatSocketPrefix()+formatDigest(4, nameParts...)
+	if path = filepath.Join(directory, name); len(path) > maxControlPathSize {
+		if mode := settings["controlmaster"]; mode == "true" || mode == "ask" || values['O'] != "" {
+			return nil, fmt.Errorf("the directory %s of the ControlPath has %d bytes, expected at most %d for a master connection",
+				directory, len(directory), maxControlPathSize-len("/"+name))
+		}
 		path = "none"
 	}
 	// The last -S takes precedence over every other ControlPath.
-	return addOptions("-S", strings.ReplaceAll(path, "%", "%%"))
+	return addOptions("-S", strings.ReplaceAll(path, "%", "%%")), nil
 }
 
 // findOverriddenControlPath returns the user's ControlPath for name if the managed blocks apply to that name.

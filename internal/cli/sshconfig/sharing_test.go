@@ -20,7 +20,10 @@ var testScope = Scope{Token: "secret", Tenant: "production", VM: "web"}
 func queryControlPath(t *testing.T, scope Scope, trailing ...string) string {
 	t.Helper()
 	testenv.RequireProgram(t, "ssh")
-	arguments := scope.ReplaceControlPath("/home/missing", []string{scope.VM + HostSuffix}, trailing)
+	arguments, err := scope.ReplaceControlPath("/home/missing", []string{scope.VM + HostSuffix}, trailing)
+	if err != nil {
+		t.Fatal(err)
+	}
 	settings := querySettings(arguments...)
 	if len(settings) == 0 {
 		t.Fatalf("ssh refuses the arguments %q", arguments)
@@ -38,6 +41,23 @@ func TestEveryControlPathGetsTheScope(t *testing.T) {
 		path := queryControlPath(t, testScope, append([]string{"-F", os.DevNull}, strings.Fields(line)...)...)
 		if directory, _ := filepath.Split(path); strings.TrimSuffix(directory, "/") != expectedDirectory || testScope.HasSocket(path) != (expectedDirectory != "") {
 			t.Errorf("ssh %s has ControlPath %q, expected the scope's socket only in directory %q", line, path, expectedDirectory)
+		}
+	}
+}
+
+func TestLongDirectoryIsAnErrorIfTheCommandNeedsAMaster(t *testing.T) {
+	t.Parallel()
+	testenv.RequireProgram(t, "ssh")
+	for options, needsMaster := range map[string]bool{
+		"-M -fN": true, "-fNMM": true, "-oControlMaster=yes": true, "-oControlMaster=ask": true, "-O exit": true,
+		"": false, "-oControlMaster=auto": false, "-oControlMaster=autoask": false, "-M -S none": false, "uptime -M": false,
+	} {
+		for _, size := range []int{54, 55} {
+			trailing := append([]string{"-F", os.DevNull, "-S", "/" + strings.Repeat("d", size-1) + "/s"}, strings.Fields(options)...)
+			_, err := testScope.ReplaceControlPath("/home/missing", []string{testScope.VM + HostSuffix}, trailing)
+			if expectsError := needsMaster && size > 54; (err != nil) != expectsError || err != nil && !strings.Contains(err.Error(), "55 bytes, expected at most 54") {
+				t.Errorf("%q with a directory of %d bytes gave the error %v, expected one with the limit: %t", options, size, err, expectsError)
+			}
 		}
 	}
 }
