@@ -430,3 +430,19 @@ The second run is not a fix: it had better machines. Its gap of 11 s was also on
 ## Eighth series
 
 Since the seventh series, the client's backoff outlasts its process, its rate falls beyond answers of 4 s, and gateways check each guest for a rollback after a move. None of that has run on more than one machine. The questions are those of the seventh series, on the same 90 machines: does every promise hold in `gentrix.yaml` and `gentrix-reboot.yaml`, does the check for a rollback reset any of 300,000 healthy sessions, and do 280,000 sessions recover from a zone's loss? 1,000,000 sessions follow only if that rehearsal passes.
+
+**The first answer is: all but six late resets, and a p99 of 2.0 to 3.7 times the network's. The second is: they recover, but with late resets,** so 1,000,000 sessions did not run. Each workload ran once, with b22538df, and no older version ran beside it. The machines lost 6 to 10% of their CPU time, against 15 to 20% in the last run of the seventh series, so the two do not compare. The three runs had 1,731,676 sessions and 8,465 migrations, and lost no session and no byte. So the check for a rollback reset none. The series took 213 core-hours.
+
+| ms | `gentrix.yaml`: 200 a minute; 2,000; faults | `gentrix-reboot.yaml`: 200; 2,000 | The rehearsal: storm; zone lost |
+| --- | --- | --- | --- |
+| Stall p99 | 116; 82; 115 | 166; 73 | 77; 123 |
+| Echo p99 | 59; 29; 34 | 45; 36 | 41; 45 |
+| Times the echo | 2.0; 2.8; 3.4 | 3.7; 2.0 | 1.9; 2.7 |
+| Longest stall | 478; 220; 251 | 522; 506 | 548; 1,213 |
+| Longest echo | 589; 260; 281 | 426; 601 | 309; 1,088 |
+
+- **The tail is again the guest's own start.** In 49 to 72% of the slowest 1% of `gentrix.yaml`, the guest ran over 20 ms after its planned resume, against 4 to 7% of all samples. Without those samples the p99 is 86, 52 and 74 ms, which is 1.5 to 2.2 times the echo's. Gateway machines were 48 to 51% idle, and host machines 43%. The last of a hot VM's 2,500 sessions continued after 478 and 220 ms.
+- **Six of 17,870 clients were reset 5.1 to 5.4 s after a SIGKILL.** The verdicts were stored after 3.0 to 3.3 s, and their guests were reset then. The two machines of that gateway, and no others, dropped 7,558 outgoing packets in that second, when their kernels ended all its connections. After a whole machine's loss, every client was reset within 4.2 s.
+- **The sessions on a drained node are the check's error.** One machine of that node ended its drain after 5.7 s and restarted 5 s later, 2 s before the other had ended its own. A process that has exited holds no session, and the records name only the node. At another node the overlap was 0.4 s, and the check reported none. We did not change the check.
+- **The brokers' links now drain.** They carried up to 84,000 packets a second and dropped packets for 30 s, and were idle after that. Every overlay accepted sessions in the verification. The reconnects took 17.7 s at the median, 29.4 s at p99 and 39.8 s at most, which is 2.2 and 5 times the 8 s that two links need for 92,789 requests. The workload's users now call `Dial`, so this is a lighter load than the single attempts of the seventh series.
+- **Resets are still late after a zone's loss:** 5.0 to 7.5 s for the last client of each of the ten gateways, and up to 32 s for `vm_gone`. The workload deletes the 12,083 lost VMs one by one through the same two links, which is the probable cause of the latter. The check counted 7,564 late resets. It lacks the records of the control machine that was cut off.

@@ -16,7 +16,7 @@ import (
 func TestServiceListingMatchesRulesOnlyForItsPage(t *testing.T) {
 	const serviceCount, backendCount, ruleCount = 60, 1000, 63
 	test := startWebTest(t)
-	test.RunOvgate("overlay", "create", "large", "--tenant=demo", "--cidr=10.77.0.0/16")
+	test.RunOvgate("overlay", "create", "large", "--tenant=demo", "--cidr=10.60.0.0/16")
 	var backends []string
 	rows := "provider_id,name,overlay\n"
 	for index := range backendCount {
