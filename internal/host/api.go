@@ -39,7 +39,7 @@ type API interface {
 	Offer(ctx context.Context, id model.VMID) (offer []byte, err error)
 	// Prepare makes the destination buffer the VM's packets, and returns the destination for Pause.
 	Prepare(ctx context.Context, offer []byte) (model.Host, error)
-	// PrepareDevice configures the descriptor that Resume will bring, so that Resume waits for no lock of the kernel.
+	// PrepareDevice configures the descriptor that Resume or Abort will bring, so that this call waits for no lock of the kernel.
 	// It is optional, and has no effect on a port without a descriptor.
 	PrepareDevice(ctx context.Context, id model.VMID, port Port) error
 	// Pause disconnects the port of a stopped guest and starts forwarding. It returns the opaque

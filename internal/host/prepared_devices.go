@@ -16,7 +16,7 @@ type preparedDevice struct {
 	setup *tap.Setup
 }
 
-// preparedDevices holds the devices of PrepareDevice while their VMs are prepared. Closing the last descriptor
+// preparedDevices holds the devices of PrepareDevice until their VMs are connected or have left. Closing the last descriptor
 // of a device blocks, so no lock is held for that.
 type preparedDevices struct {
 	mutex    sync.Mutex
@@ -72,14 +72,14 @@ func (prepared *preparedDevices) close() {
 	prepared.releaseDevices(func(model.VMID) bool { return true })
 }
 
-// PrepareDevice implements API. It claims nothing: Resume decides whether the device is free.
+// PrepareDevice implements API. It claims nothing: Resume or Abort decides whether the device is free.
 func (agent *Agent) PrepareDevice(_ context.Context, id model.VMID, port Port) error {
 	tapPort, _ := port.(TAPPort)
 	if tapPort.File == nil {
 		return nil
 	}
-	if !agent.isPrepared(id) {
-		return fmt.Errorf("prepare the device of VM %s: the VM is not prepared here, expected Prepare first: %w", id, ErrNotFound)
+	if !agent.isPresent(id) {
+		return fmt.Errorf("prepare the device of VM %s, which needs Attach or Prepare first: %w", id, ErrNotFound)
 	}
 	setup, err := tap.Configure(tapPort.File)
 	if err != nil {
@@ -96,14 +96,14 @@ func (agent *Agent) PrepareDevice(_ context.Context, id model.VMID, port Port) e
 	return nil
 }
 
-func (agent *Agent) isPrepared(id model.VMID) bool {
+func (agent *Agent) isPresent(id model.VMID) bool {
 	entry, _ := agent.getVM(id)
-	return entry.Prepared
+	return entry.IsPresent()
 }
 
-// releaseUnexpectedDevices closes the prepared devices of the VMs that are no longer prepared.
+// releaseUnexpectedDevices closes the prepared devices of the VMs that are no longer on this host.
 func (agent *Agent) releaseUnexpectedDevices() {
-	agent.preparedDevices.releaseDevices(func(id model.VMID) bool { return !agent.isPrepared(id) })
+	agent.preparedDevices.releaseDevices(func(id model.VMID) bool { return !agent.isPresent(id) })
 }
 
 // addSetup returns port with its descriptor configured. It precedes eventMutex, so that no other VM's event waits for the kernel.

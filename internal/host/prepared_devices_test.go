@@ -85,3 +85,57 @@ func TestCancelClosesThePreparedDevice(t *testing.T) {
 		t.Errorf("the duplicate's status has the error %v, expected %v", err, os.ErrClosed)
 	}
 }
+
+// prepareSourceDevice returns the agent's duplicate of port, which path.vm has.
+func prepareSourceDevice(t *testing.T, path testPath, port Port) *os.File {
+	requireSuccess(t, path.agent.PrepareDevice(t.Context(), path.vm.ID, port))
+	path.agent.releaseUnexpectedDevices() // So does each sweep.
+	path.agent.preparedDevices.mutex.Lock()
+	defer path.agent.preparedDevices.mutex.Unlock()
+	return path.agent.preparedDevices.devices[path.vm.ID].file
+}
+
+func requireClosedFile(t *testing.T, file *os.File) {
+	t.Helper()
+	_, err := file.Stat()
+	requireError(t, err, os.ErrClosed)
+}
+
+func TestAbortWithAPreparedDeviceNeedsNoIoctl(t *testing.T) {
+	port, _ := startLinuxGuest(t)
+	otherPort, _ := startLinuxGuest(t)
+	path := newTestPath(t, port)
+	file := prepareSourceDevice(t, path, port)
+	handoff, _ := pauseVM(t, path.agent, path.cluster.startHost("b"), path.vm)
+	path.agent.releaseUnexpectedDevices()
+	abort := func(port Port) error {
+		port = duplicatePort(t, port)
+		return runWithoutIoctls(func() error {
+			_, err := path.agent.Abort(context.Background(), handoff, port)
+			return err
+		})
+	}
+	requireError(t, abort(otherPort), unix.EPERM)
+	requireSuccess(t, abort(port))
+	if user := path.agent.plane.FindPortUser(port); user == nil || user.VM() != path.vm {
+		t.Errorf("the device's user is %v, expected VM %s", user, path.vm.ID)
+	}
+	requireClosedFile(t, file)
+}
+
+func TestDetachClosesTheSourcesPreparedDevice(t *testing.T) {
+	port, _ := startLinuxGuest(t)
+	path := newTestPath(t, port)
+	file := prepareSourceDevice(t, path, port)
+	_, epoch := pauseVM(t, path.agent, path.cluster.startHost("b"), path.vm)
+	requireSuccess(t, path.agent.Detach(t.Context(), path.vm.ID, epoch))
+	requireClosedFile(t, file)
+}
+
+func TestDeleteClosesTheSourcesPreparedDevice(t *testing.T) {
+	port, _ := startLinuxGuest(t)
+	path := newTestPath(t, port)
+	file := prepareSourceDevice(t, path, port)
+	requireSuccess(t, path.agent.Delete(t.Context(), path.vm.ID))
+	requireClosedFile(t, file)
+}

@@ -13,12 +13,17 @@ import (
 func TestDeviceIsPreparedBeforeThePause(t *testing.T) {
 	testenv.RequireRoot(t)
 	source, destination, request := startHosts(t, KindLinux)
-	var callTime atomic.Int64
-	destination.agent.setHook("prepare device", func(context.Context) error {
-		callTime.Store(monotime.Now())
-		return nil
-	})
-	if result := source.migrate(request, OutcomeCompleted); callTime.Load() == 0 || callTime.Load() > result.PauseTime {
-		t.Errorf("PrepareDevice was called at %d ns, expected a call before the pause at %d ns", callTime.Load(), result.PauseTime)
+	var callTimes [2]atomic.Int64
+	for index, agent := range []*recordingAgent{source.agent, destination.agent} {
+		agent.setHook("prepare device", func(context.Context) error {
+			callTimes[index].Store(monotime.Now())
+			return nil
+		})
+	}
+	result := source.migrate(request, OutcomeCompleted)
+	for index, name := range []string{"source", "destination"} {
+		if callTime := callTimes[index].Load(); callTime == 0 || callTime > result.PauseTime {
+			t.Errorf("the %s's PrepareDevice was called at %d ns, expected a call before the pause at %d ns", name, callTime, result.PauseTime)
+		}
 	}
 }

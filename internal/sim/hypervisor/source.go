@@ -114,6 +114,9 @@ func (out *outgoingMigration) prepareDestination() {
 	close(out.opened)
 	var offer []byte
 	err := out.openError
+	if vm, isLinux := out.machine.instance.(linuxInstance); isLinux && err == nil {
+		_ = h.config.Agent.PrepareDevice(ctx, vm.id, vm.getPort()) // Abort repeats what fails here.
+	}
 	if err == nil {
 		offer, err = h.config.Agent.Offer(ctx, out.request.VM)
 	}

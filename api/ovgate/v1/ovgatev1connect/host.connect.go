@@ -68,7 +68,8 @@ type HostServiceClient interface {
 	Offer(context.Context, *v1.OfferRequest) (*v1.OfferResponse, error)
 	// Prepare makes the destination buffer the packets that the source will forward.
 	Prepare(context.Context, *v1.PrepareRequest) (*v1.PrepareResponse, error)
-	// Optional, between Prepare and Resume. The connection carries the descriptor that Resume will bring.
+	// Optional: on the destination between Prepare and Resume, and on the source before Pause.
+	// The connection carries the descriptor that Resume or Abort will bring.
 	PrepareDevice(context.Context, *v1.PrepareDeviceRequest) (*v1.PrepareDeviceResponse, error)
 	// Pause states that the guest has stopped, and hands the VM to the destination.
 	Pause(context.Context, *v1.PauseRequest) (*v1.PauseResponse, error)
@@ -302,7 +303,8 @@ type HostServiceHandler interface {
 	Offer(context.Context, *v1.OfferRequest) (*v1.OfferResponse, error)
 	// Prepare makes the destination buffer the packets that the source will forward.
 	Prepare(context.Context, *v1.PrepareRequest) (*v1.PrepareResponse, error)
-	// Optional, between Prepare and Resume. The connection carries the descriptor that Resume will bring.
+	// Optional: on the destination between Prepare and Resume, and on the source before Pause.
+	// The connection carries the descriptor that Resume or Abort will bring.
 	PrepareDevice(context.Context, *v1.PrepareDeviceRequest) (*v1.PrepareDeviceResponse, error)
 	// Pause states that the guest has stopped, and hands the VM to the destination.
 	Pause(context.Context, *v1.PauseRequest) (*v1.PauseResponse, error)
