@@ -107,3 +107,10 @@ The overlay stops the only processor of `TestConcurrentDialsLeaveTheRunQueueShor
 ## A listing that could never end
 
 `store.TestFollowListsPagesThenWatches` reads 101,000 records to compare them with a follower's. That takes 1.5 to 2.2 s with the race detector, and each attempt of `readRecords` had 5 s. etcd finishes an abandoned read, so once one attempt was late, each further one was slower. With the process stopped for a third of the time on overloaded cores, one run failed after 90 s of attempts, and a second was still in that step when its package timed out. The 5 s now cover only the linearizable read of one key, and the listing at that revision has the whole wait's 90 s.
+
+## Open: timeouts of the product on overloaded cores
+
+- With about 25 runnable threads for each core and the process stopped for a third of the time, tests of `internal/control` failed in all four runs. Seven failures were a node's registration, whose call has 3 s and whose dial has 1 s. In one, `TestMembersDoNotUseTheAdminsRequestRate` took 126 s instead of 1 s and did not reach the rate limit. Three runs of the package on busy cores without the stops passed.
+- `inplace.TestUpgradesKeepEverySession` had its new published sessions refused in 2 of 100 runs with four clusters and other tests on seven cores, and once more beside other packages. One of the logs has "event loops overloaded", after which a gateway answers new SYNs with a RST by design. The other two keep only each log's last lines, and show no cause.
+
+The tests are unchanged.
