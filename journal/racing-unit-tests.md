@@ -59,7 +59,7 @@ A wait of a second is not the kernel's scheduler with a few busy loops. The pack
 | At most two bulk transfers at once | 43 ms | 104 ms | 16 s |
 | The three tests that saturate a CPU precede the parallel ones | 19 ms | 42 ms | 13 s |
 
-So the memory cost time, but the concurrency caused the waits. No limit or assertion changed, and the package takes about 3 s longer.
+So the memory cost time, but the concurrency caused the waits. No limit or assertion changed, and the package takes about 3 s longer. It then passed 26 of 26 runs on those cores, 11 of them with about 25 runnable threads for each core. A driver still waited for up to 1 s in those.
 
 The firewall's test needs two of the guest's timeouts, so it now repeats its first transfer until the guest's timeout is at most 300 ms. With a sleep of 0.9 s in that transfer, the timeout was 1.68 s before this change and 264 ms with it. The old test passed with that sleep too, so only the packet log shows the cause of its failure.
 

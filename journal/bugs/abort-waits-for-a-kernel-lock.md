@@ -15,3 +15,5 @@
 **What remains.** An agent that has restarted since `PrepareDevice` waits for the lock in `Resume` and `Abort`. So does one whose hypervisor gives devices by name, or does not call `PrepareDevice`.
 
 **Tests.** `host.TestAbortWithAPreparedDeviceNeedsNoIoctl` aborts on a thread on which every ioctl fails. `TestDetachClosesTheSourcesPreparedDevice` and `TestDeleteClosesTheSourcesPreparedDevice` cover the duplicate, and `hypervisor.TestDeviceIsPreparedBeforeThePause` both calls of the simulator.
+
+Afterwards both checks and `TestInterruptedMigrationsKeepPromises` passed 3 of 3 runs. A sampler that covered the last two saw no wait of over 0.7 s for the lock in its first three minutes, so these runs show only that the change broke nothing.
