@@ -12,6 +12,8 @@ const (
 	routeCheckInterval = 200 * time.Millisecond
 	// minSuspend is the gap between two checks after which a gateway may have closed the connection.
 	minSuspend = 5 * time.Second
+	// maxLookupCount lookups miss one of four equal next hops with a probability of 1e-8.
+	maxLookupCount = 64
 )
 
 // systemRoutes serves all Clients of the process that use the system's own dialer.
@@ -41,6 +43,17 @@ func findSourceAddress(destination netip.AddrPort) netip.Addr {
 	}
 	defer socket.Close()
 	return socket.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
+}
+
+// recheckSource returns previous if the route to destination still has that source, and otherwise the result of findSource.
+// A multipath route may select its next hop by the lookup's random port, so one other source shows no change.
+func (watcher *routeWatcher) recheckSource(destination netip.AddrPort, previous netip.Addr) (source netip.Addr) {
+	for range maxLookupCount {
+		if source = watcher.findSource(destination); source == previous || !source.IsValid() || !previous.IsValid() {
+			break
+		}
+	}
+	return source
 }
 
 func getEndpoint(address net.Addr) netip.AddrPort {
@@ -100,7 +113,7 @@ func (watcher *routeWatcher) checkRoutes(wasSuspended bool) (changed []*connecti
 			delete(watcher.routes, destination)
 			continue
 		}
-		source := watcher.findSource(destination)
+		source := watcher.recheckSource(destination, checked.source)
 		if wasSuspended || (source.IsValid() && source != checked.source) {
 			for c := range checked.connections {
 				changed = append(changed, c)

@@ -105,7 +105,7 @@ func (client *Client) findBrokerRoute() brokerRoute {
 func (client *Client) checkBackoffRoute() {
 	pacer, routes := client.options.pacer, client.options.routes
 	if route := pacer.getBackoffRoute(); routes != nil && route.Source.IsValid() {
-		if source := routes.findSource(route.Destination); source.IsValid() && source != route.Source {
+		if source := routes.recheckSource(route.Destination, route.Source); source.IsValid() && source != route.Source {
 			pacer.resetNetwork()
 		}
 	}
