@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -91,7 +90,7 @@ func (watch *watch) addSuccessor(gateway *ovgatev1.GatewayAddress) {
 // knowsSuccessor reports whether a failover's next connection needs no search. A handshake that fails during
 // congestion says nothing about its gateway, and a search would cost more than the next one. It requires the mutex.
 func (conn *Conn) knowsSuccessor() bool {
-	if !conn.mayFailOver() || conn.witnessGatewayCount == 0 {
+	if !conn.mayFailOver() || len(conn.listWitnessGateways()) == 0 {
 		return false
 	}
 	attempt := conn.failover.attempt
@@ -107,8 +106,8 @@ func (watch *watch) selectSuccessor(conn *Conn, isDenied bool) *holder {
 	case len(watch.successors) > 0:
 		return new(watch.successors[index%len(watch.successors)])
 	case conn.knowsSuccessor():
-		if endpoints := strings.Fields(conn.gatewayWitnesses.Value()); len(endpoints) >= conn.witnessGatewayCount {
-			return &holder{endpoint: endpoints[index%conn.witnessGatewayCount], isFailover: true, lostHolder: watch.incarnation}
+		if endpoints := conn.listWitnessGateways(); len(endpoints) > 0 {
+			return &holder{endpoint: endpoints[index%len(endpoints)], isFailover: true, lostHolder: watch.incarnation}
 		}
 	}
 	return nil
@@ -124,6 +123,10 @@ func (watch *watch) continueFailover(c *connection, silence *silence, now time.D
 		conn.mutex.Unlock()
 		silence.defersSearch, silence.isFailingOver = false, false
 		return false
+	}
+	// The attempt would delay the failover until its timeouts. At a retired holder's endpoint, it may reach the successor of a reload.
+	if state := &conn.reattachment; watch.hasCrashed && state.cancel != nil && state.targetIncarnation == watch.incarnation {
+		state.cancel()
 	}
 	attempt := conn.failover.attempt
 	if attempt == nil {

@@ -45,10 +45,11 @@ type reattachment struct {
 	previous *connection
 	// unanswered stay open for as long as previous.
 	unanswered unansweredConnections
-	// cancel is nil unless an attempt runs.
-	cancel           context.CancelFunc
-	counter          uint64
-	retryAt, backoff time.Duration
+	// cancel is nil unless an attempt runs. targetIncarnation is that of its gateway, or 0 if that is unknown.
+	cancel            context.CancelFunc
+	targetIncarnation uint64
+	counter           uint64
+	retryAt, backoff  time.Duration
 	// startedAt is 0, or the time of the last input before the session gave up its last attached connection.
 	startedAt time.Duration
 	// preparation may be nil.
@@ -93,7 +94,7 @@ func (c *connection) startReattachment(gateway *holder) {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	state.cancel = cancel
+	state.cancel, state.targetIncarnation = cancel, gateway.incarnation
 	origin := conn.holder.Load()
 	go func() {
 		defer cancel()

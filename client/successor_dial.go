@@ -41,11 +41,17 @@ func (conn *Conn) listSuccessorEndpoints(gateway *holder) []string {
 	}
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
-	endpoints := strings.Fields(conn.gatewayWitnesses.Value())
-	endpoints = endpoints[:min(len(endpoints), conn.witnessGatewayCount)]
+	endpoints := conn.listWitnessGateways()
 	first := slices.Index(endpoints, gateway.endpoint)
 	if first < 0 {
 		return nil
 	}
 	return slices.Concat(endpoints[first:], endpoints[:first])[:min(len(endpoints), maxSuccessorCount)]
+}
+
+// listWitnessGateways returns the endpoints that a failover may try without a search. After a Redirect frame,
+// the witnesses are the previous holder's, and may include the lost one. It requires the mutex.
+func (conn *Conn) listWitnessGateways() []string {
+	endpoints, holderEndpoint := strings.Fields(conn.gatewayWitnesses.Value()), conn.holder.Load().endpoint
+	return slices.DeleteFunc(endpoints[:min(len(endpoints), conn.witnessGatewayCount)], func(endpoint string) bool { return endpoint == holderEndpoint })
 }

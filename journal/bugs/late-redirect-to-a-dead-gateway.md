@@ -1,0 +1,21 @@
+# A late Redirect to a dead gateway delays the failover by 4 to 13 s, and can lose the session
+
+**Found by** the independent test of the clients. 0.2.0 has it too.
+
+**Symptom.** A session with failover moved while its client was away, and the successor then froze or lost its machine. The client returned, read the Redirect frame, and had the verdict within 0.3 s. It failed over so much later that it missed the 30 s: "the VM's host has no record of the session".
+
+**Cause.** A failover waits for the running attempt, and that one waited for the dead gateway: 4 s for the prepared connection, and 4 s for a new one. The failover then chose among the previous holder's witnesses, which include the dead gateway.
+
+**Fix.** A crash verdict cancels an attempt to that incarnation, and a failover never chooses its lost holder's endpoint blindly. If that leaves no witness, it searches. A search also finds a new process at that endpoint.
+
+The cancellation is narrow on purpose. It spares an attempt to any other incarnation or to a witness, which may have the session. It also spares one to a retired holder, whose endpoint answers as the successor after a reload. Sessions without failover are unchanged, because their reset does not wait for the attempt.
+
+**Measured** with 16 sessions for each client build in the same run, on a machine with a load average of about 60. Times count from the client's return.
+
+| The successor, and the time from its fault to the return | Before | After |
+| --- | --- | --- |
+| Frozen, 26 s | 9.6 to 12.8 s, 10 lost | 1.6 to 2.3 s, none lost |
+| Frozen, 10 s | 9.0 to 12.7 s, none lost | 0.6 to 1.4 s, none lost |
+| Machine lost, 28 s | 3.8 to 6.8 s, 4 lost | 0.6 to 1.0 s, none lost |
+
+**Tests.** `client.TestFailoverFollowsARedirectToADeadGatewayAtOnce` took 12.5 and 22.6 s of virtual time before the fix, against its limit of 1 s. `TestVerdictCancelsNoAttemptToAnotherGateway` fails if the verdict cancels every attempt.
