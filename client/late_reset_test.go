@@ -58,3 +58,24 @@ func TestLostWitnessesAfterACongestionDelayNoReset(t *testing.T) {
 		})
 	}
 }
+
+// The holder has begun a transfer that the client does not know of, so every listed gateway must deny the session.
+// The third round starts just before the verdicts, and waits for the second killed gateway until its doubled timeout.
+func TestKnownBugSearchWaitsForASecondKilledGateway(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet, _ := startLateFleet(t, 8, 10*time.Millisecond, Options{})
+		fleet.transferLimit.Store(2)
+		fleet.transferCount.Store(1)
+		fleet.setWitnessSilence(time.Second)
+		start := time.Now()
+		for _, killed := range fleet.gateways[:2] {
+			killed.isDown.Store(true)
+			killed.listener.Close()
+			time.AfterFunc(verdictSilence, func() { killed.issueVerdict(false) })
+		}
+		fleet.requireGatewayLost(t, start, 8*time.Second)
+		if delay := time.Since(start); delay <= 5*time.Second {
+			t.Errorf("the session was reset after %v, so the bug is fixed", delay)
+		}
+	})
+}
