@@ -57,6 +57,9 @@ type Location struct {
 	// WithdrawnEpoch is nonzero if the guest has stayed on Host after an offer that reserved this epoch. Whatever
 	// ran on another host from that epoch up to Epoch was a copy that is discarded.
 	WithdrawnEpoch Epoch
+	// RestoredEpoch is nonzero if the guest's process has replaced another one at this epoch, without a migration.
+	// The guest may be an earlier copy of the one that ran before that epoch.
+	RestoredEpoch Epoch
 }
 
 // GetOwner returns the name of the host that owns the VM. Until the resume, that is the source.
@@ -71,9 +74,9 @@ func (location Location) GetOwner() string {
 	return ""
 }
 
-// Matches reports whether location and other are equal apart from Source and WithdrawnEpoch, which a node may lack.
+// Matches reports whether location and other are equal apart from Source, WithdrawnEpoch and RestoredEpoch, which a node may lack.
 func (location Location) Matches(other Location) bool {
-	other.Source, other.WithdrawnEpoch = location.Source, location.WithdrawnEpoch
+	other.Source, other.WithdrawnEpoch, other.RestoredEpoch = location.Source, location.WithdrawnEpoch, location.RestoredEpoch
 	return location == other
 }
 

@@ -22,6 +22,7 @@ func TestUnusualRuns(t *testing.T) {
 		{"withdrawal after a restart of the destination", func(t *testing.T) { s.testWithdrawalAfterStop(t, true) }},
 		{"new offer after a rollback", s.testOfferAfterRollback},
 		{"placement of an earlier copy", s.testPlacementOfEarlierCopy},
+		{"earlier copy in a new process", s.testEarlierCopyInNewProcess},
 		{"connection after the offer", s.testConnectionAfterOffer},
 		{"deletion on the source", s.testDeletionOnTheSource},
 		{"other process on the source", s.testOtherProcessOnTheSource},
@@ -87,24 +88,48 @@ func (s *scenario) testOfferAfterRollback(t *testing.T) {
 // testPlacementOfEarlierCopy leaves the gateways no history, so only the guest's TCP state shows the rollback.
 func (s *scenario) testPlacementOfEarlierCopy(t *testing.T) {
 	idle, advanced := s.startShellSession(t), s.startShellSession(t)
-	exchangeBytes := func(session shellSession) {
-		session.requestBytes(t, "", 10)
-		session.receiveBytes(t, 10)
-	}
-	exchangeBytes(idle)
-	exchangeBytes(advanced)
+	idle.exchangeBytes(t)
+	advanced.exchangeBytes(t)
 	source, destination := s.guest, s.getOtherHost(s.guest.host).startMachine(t, true)
 	source.startBlackout(t, destination)
 	source.switchOver(t, "completed")
 	destination.waitForResume(t)
 	s.runOvgate(t, "vm", "place", s.vmID, "--host", destination.host.name)
 	waitForSuccess(t, func() *exec.Cmd { return destination.host.newAgentCommand(destination.listAttachArguments(s.vmID)...) })
-	exchangeBytes(advanced)
+	advanced.exchangeBytes(t)
 	killProcess(t, destination.pid)
 	source.execute(t, "cont", "")
 	s.runOvgate(t, "vm", "place", s.vmID, "--host", source.host.name)
 	s.requireOwner(t, source.host)
-	exchangeBytes(idle)
+	idle.exchangeBytes(t)
+	s.waitUntilRolledBackSessionIsReset(t, advanced)
+}
+
+// testEarlierCopyInNewProcess continues the source after the migration, so that the destination holds an earlier copy.
+func (s *scenario) testEarlierCopyInNewProcess(t *testing.T) {
+	idle, advanced := s.startShellSession(t), s.startShellSession(t)
+	idle.exchangeBytes(t)
+	advanced.exchangeBytes(t)
+	source, restored := s.guest, s.guest.host.startMachine(t, true, "-S")
+	source.startBlackout(t, restored)
+	source.switchOver(t, "completed")
+	restored.waitForStatus(t, "query-status", "paused")
+	source.execute(t, "cont", "")
+	advanced.exchangeBytes(t)
+	killProcess(t, source.pid)
+	restored.execute(t, "cont", "")
+	waitForSuccess(t, func() *exec.Cmd { return restored.host.newAgentCommand(restored.listAttachArguments(s.vmID)...) })
+	s.guest = restored
+	s.waitUntilRolledBackSessionIsReset(t, advanced)
+	idle.exchangeBytes(t)
+}
+
+func (session shellSession) exchangeBytes(t *testing.T) {
+	session.requestBytes(t, "", 10)
+	session.receiveBytes(t, 10)
+}
+
+func (s *scenario) waitUntilRolledBackSessionIsReset(t *testing.T, advanced shellSession) {
 	harness.WaitUntil(t, waitTimeout, func() error {
 		if count := s.runInGuest(t, fmt.Sprintf("netstat -tn | grep ':%d .*ESTABLISHED' | wc -l", advanced.port)); strings.TrimSpace(count) != "0" {
 			return errors.New("the earlier copy still has the connection that has advanced without it")

@@ -290,6 +290,8 @@ type Location struct {
 	Grants []*Signed `protobuf:"bytes,9,rep,name=grants,proto3" json:"grants,omitempty"`
 	// If nonzero, the guest has stayed on host. Whatever ran on another host from this epoch up to epoch was a copy that is discarded.
 	WithdrawnEpoch uint64 `protobuf:"varint,10,opt,name=withdrawn_epoch,json=withdrawnEpoch,proto3" json:"withdrawn_epoch,omitempty"`
+	// If nonzero, the first epoch of a process that has replaced another one without a migration. Its guest may be an earlier copy.
+	RestoredEpoch uint64 `protobuf:"varint,11,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
 	// From a host to the directory: what the attached VM uses, in case the directory does not know it.
 	Vni           uint32 `protobuf:"varint,20,opt,name=vni,proto3" json:"vni,omitempty"`
 	Address       string `protobuf:"bytes,21,opt,name=address,proto3" json:"address,omitempty"`
@@ -393,6 +395,13 @@ func (x *Location) GetGrants() []*Signed {
 func (x *Location) GetWithdrawnEpoch() uint64 {
 	if x != nil {
 		return x.WithdrawnEpoch
+	}
+	return 0
+}
+
+func (x *Location) GetRestoredEpoch() uint64 {
+	if x != nil {
+		return x.RestoredEpoch
 	}
 	return 0
 }
@@ -1112,7 +1121,7 @@ var File_ovgate_v1_common_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\n" +
-	"\x16ovgate/v1/common.proto\x12\tovgate.v1\"\xe7\x02\n" +
+	"\x16ovgate/v1/common.proto\x12\tovgate.v1\"\x8e\x03\n" +
 	"\bLocation\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
@@ -1126,7 +1135,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\vunconfirmed\x18\b \x01(\bR\vunconfirmed\x12)\n" +
 	"\x06grants\x18\t \x03(\v2\x11.ovgate.v1.SignedR\x06grants\x12'\n" +
 	"\x0fwithdrawn_epoch\x18\n" +
-	" \x01(\x04R\x0ewithdrawnEpoch\x12\x10\n" +
+	" \x01(\x04R\x0ewithdrawnEpoch\x12%\n" +
+	"\x0erestored_epoch\x18\v \x01(\x04R\rrestoredEpoch\x12\x10\n" +
 	"\x03vni\x18\x14 \x01(\rR\x03vni\x12\x18\n" +
 	"\aaddress\x18\x15 \x01(\tR\aaddress\"\x9f\x02\n" +
 	"\x05Grant\x12\x13\n" +

@@ -518,6 +518,8 @@ type QEMURecord struct {
 	AttachedInterface *GuestInterface `protobuf:"bytes,10,opt,name=attached_interface,json=attachedInterface,proto3" json:"attached_interface,omitempty"`
 	// The reserved epoch of the first offer with a destination that was withdrawn or replaced, or 0.
 	WithdrawnEpoch uint64 `protobuf:"varint,11,opt,name=withdrawn_epoch,json=withdrawnEpoch,proto3" json:"withdrawn_epoch,omitempty"`
+	// The epoch at which the process was attached in place of an earlier one on this host, or 0.
+	RestoredEpoch uint64 `protobuf:"varint,12,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
 	// The agent that attached the process refused persistent TAP devices. Any other process keeps those until it exits.
 	RequiresTransientDevices bool `protobuf:"varint,40,opt,name=requires_transient_devices,json=requiresTransientDevices,proto3" json:"requires_transient_devices,omitempty"`
 	unknownFields            protoimpl.UnknownFields
@@ -627,6 +629,13 @@ func (x *QEMURecord) GetAttachedInterface() *GuestInterface {
 func (x *QEMURecord) GetWithdrawnEpoch() uint64 {
 	if x != nil {
 		return x.WithdrawnEpoch
+	}
+	return 0
+}
+
+func (x *QEMURecord) GetRestoredEpoch() uint64 {
+	if x != nil {
+		return x.RestoredEpoch
 	}
 	return 0
 }
@@ -964,7 +973,7 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x13PrepareQEMUResponse\"*\n" +
 	"\x13WithdrawQEMURequest\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\"\x16\n" +
-	"\x14WithdrawQEMUResponse\"\xa5\x04\n" +
+	"\x14WithdrawQEMUResponse\"\xcc\x04\n" +
 	"\n" +
 	"QEMURecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
@@ -978,7 +987,8 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x06domain\x18\t \x01(\v2\x17.ovgate.v1.DomainRecordR\x06domain\x12H\n" +
 	"\x12attached_interface\x18\n" +
 	" \x01(\v2\x19.ovgate.v1.GuestInterfaceR\x11attachedInterface\x12'\n" +
-	"\x0fwithdrawn_epoch\x18\v \x01(\x04R\x0ewithdrawnEpoch\x12<\n" +
+	"\x0fwithdrawn_epoch\x18\v \x01(\x04R\x0ewithdrawnEpoch\x12%\n" +
+	"\x0erestored_epoch\x18\f \x01(\x04R\rrestoredEpoch\x12<\n" +
 	"\x1arequires_transient_devices\x18( \x01(\bR\x18requiresTransientDevices\"\xa5\x03\n" +
 	"\fDomainRecord\x12\x12\n" +
 	"\x04uuid\x18\x01 \x01(\tR\x04uuid\x12\x15\n" +

@@ -16,7 +16,8 @@ import (
 // A QEMU migration leaves a stopped copy of the guest on its source. If that continues after the destination's has run, the
 // guest's TCP state has gone back, and it sends other bytes under sequence numbers that the gateway has used. So a connection
 // that has advanced on the destination takes no segment of the source until the VM is there again, and ends if that is a rollback.
-// The source states a rollback that it knows of. After any move that no pause has announced, the guest's own TCP state decides.
+// The source states a rollback that it knows of. After any move that no pause has announced,
+// and in a new process on the same host, the guest's own TCP state decides.
 
 // minRestoreDuration is the silence below which a placement on a guest's own host is hardly for a new process.
 const minRestoreDuration = time.Second
@@ -41,7 +42,8 @@ func (run guestRun) isForkOf(earlier guestRun) bool {
 func (r *route) checkLineages(next model.Location, now time.Duration) {
 	isPlacement, owner := next.Generation != r.location.Generation, next.GetOwner()
 	isAnnounced := owner == "" || owner == r.location.GetOwner() || owner == r.location.Host.Name
-	if next.State == model.StateDeleted || isAnnounced && !isPlacement {
+	mayBeRestored := isPlacement || next.RestoredEpoch > r.location.Epoch
+	if next.State == model.StateDeleted || isAnnounced && !mayBeRestored {
 		return
 	}
 	isHeardThere := next.Host.Endpoint == r.location.Host.Endpoint && now-r.heardAt < minRestoreDuration
@@ -51,10 +53,10 @@ func (r *route) checkLineages(next model.Location, now time.Duration) {
 		case !leg.isRelaying():
 		case isPlacement && !leg.conn.HasTimestamps() && leg.isAheadOf(host):
 			leg.failRolledBackSession()
-		case isPlacement && (isHeardThere || progress.host == host && host != r.location.Host.Endpoint):
+		case mayBeRestored && (isHeardThere || progress.host == host && host != r.location.Host.Endpoint):
 			// Usually that guest still runs, with segments and ACKs in transit.
 			leg.conn.CheckLineage(ovgatev1.LineageCheck_LINEAGE_CHECK_LENIENT)
-		case isPlacement:
+		case mayBeRestored:
 			leg.conn.CheckLineage(ovgatev1.LineageCheck_LINEAGE_CHECK_STRICT)
 		case !progress.host.IsValid() || progress.host == host || leg.admittedEpoch >= next.Epoch:
 		case leg.isAheadOf(host):

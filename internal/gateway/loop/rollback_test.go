@@ -272,3 +272,21 @@ func TestPlacementOfARunningGuestToleratesALateAck(t *testing.T) {
 		t.Error("the session has ended or still waits, expected it to continue")
 	}
 }
+
+func TestNewProcessEndsOnlyASessionWhoseGuestIsBehind(t *testing.T) {
+	for _, receivedSize := range []int{0, len("upload")} {
+		guest := startAdvancedGuest(t)
+		guest.now += minRestoreDuration
+		location := model.Location{VM: fuzzHeader.VM, Epoch: 1002, State: model.StateRunning, Host: guest.destination, RestoredEpoch: 1002}
+		guest.moveRoute(guest.leg.route, location)
+		guest.sendAck(guest.destination, location.Epoch, receivedSize)
+		if isExpected := receivedSize != 0; guest.leg.isRelaying() != isExpected {
+			t.Fatalf("after %d bytes, isRelaying is %t, expected %t", receivedSize, !isExpected, isExpected)
+		}
+		if location.Epoch++; guest.leg.isRelaying() {
+			if guest.moveRoute(guest.leg.route, location); guest.leg.conn.IsCheckingLineage() {
+				t.Error("a later location of the same process has begun another check")
+			}
+		}
+	}
+}

@@ -61,7 +61,7 @@ func (table *Table) setLocation(now time.Time, record *record, role Role, epoch 
 	record.role = role
 	record.location = model.Location{VM: record.id, Generation: record.generation, Epoch: epoch, State: statesByRole[role], Host: host}
 	if role == RoleRunning {
-		record.location.WithdrawnEpoch = record.withdrawnEpoch
+		record.location.WithdrawnEpoch, record.location.RestoredEpoch = record.withdrawnEpoch, record.restoredEpoch
 	}
 	record.preparedEpoch = 0
 	record.refusedEpoch = 0

@@ -62,3 +62,10 @@ func (table *Table) SetWithdrawnEpoch(id model.VMID, epoch model.Epoch) {
 	record.withdrawnEpoch = epoch
 	table.records[id] = record
 }
+
+// SetRestoredEpoch is SetWithdrawnEpoch for model.Location.RestoredEpoch.
+func (table *Table) SetRestoredEpoch(id model.VMID, epoch model.Epoch) {
+	record := table.getRecord(id)
+	record.restoredEpoch = epoch
+	table.records[id] = record
+}

@@ -77,8 +77,8 @@ type record struct {
 	refusedEpoch  model.Epoch
 	// reservedEpoch is nonzero while another host may run the VM from that epoch on, without a Pause here.
 	reservedEpoch model.Epoch
-	// withdrawnEpoch is the argument of SetWithdrawnEpoch, until Release.
-	withdrawnEpoch model.Epoch
+	// withdrawnEpoch and restoredEpoch are the arguments of SetWithdrawnEpoch and SetRestoredEpoch, until Release.
+	withdrawnEpoch, restoredEpoch model.Epoch
 	// expiresAt is the earliest time at which the record or its preparation may be removed.
 	expiresAt time.Time
 
@@ -532,7 +532,7 @@ func (table *Table) Reserve(now time.Time, id model.VMID, destination model.Host
 // forwarded, and a running one is forgotten.
 func (table *Table) Release(now time.Time, id model.VMID) {
 	record := table.getRecord(id)
-	record.preparedEpoch, record.withdrawnEpoch, record.expiresAt = 0, 0, now.Add(retentionPeriod)
+	record.preparedEpoch, record.withdrawnEpoch, record.restoredEpoch, record.expiresAt = 0, 0, 0, now.Add(retentionPeriod)
 	switch record.role {
 	case RolePaused:
 		record.role, record.isOutcomeOpen = RoleForwarding, true

@@ -21,6 +21,7 @@ func EncodeLocation(location model.Location) *ovgatev1.Location {
 		Source:     location.Source,
 
 		WithdrawnEpoch: uint64(location.WithdrawnEpoch),
+		RestoredEpoch:  uint64(location.RestoredEpoch),
 	}
 	if location.Host.Endpoint.IsValid() {
 		message.Endpoint = location.Host.Endpoint.String()
@@ -50,6 +51,7 @@ func DecodeLocation(message *ovgatev1.Location) (model.Location, error) {
 		Source:     message.Source,
 
 		WithdrawnEpoch: model.Epoch(message.WithdrawnEpoch),
+		RestoredEpoch:  model.Epoch(message.RestoredEpoch),
 	}, nil
 }
 

@@ -197,8 +197,8 @@ func (set *Set) checkOtherDestination(id model.VMID, record *ovgatev1.QEMURecord
 // requestGrants asks the recorded owner for the VM whenever the guest is here and its location is refused.
 func (f *Follower) requestGrants() {
 	for wait.Sleep(f.ctx, grantRequestInterval) {
-		// Only Attach vouches for a plain process at epoch 1, which may be another guest.
-		if record := f.GetRecord(); record.Destination == nil && f.GetState() != StateStopped && (record.Domain != nil || record.Epoch > 1) {
+		// Only Attach vouches for a plain process at its first epoch, which may be another guest.
+		if record := f.GetRecord(); record.Destination == nil && f.GetState() != StateStopped && (record.Domain != nil || record.Epoch > getAttachEpoch(record)) {
 			f.agent.RequestGrant(f.ID, record.Domain.GetRunId())
 		}
 	}

@@ -212,8 +212,8 @@ func (f *Follower) activateLocked(trigger string) error {
 	port := tap.Config{File: f.link.File, Setup: f.link.Setup, MAC: mac, IsRedirected: true, ReachesGuest: f.holdsDevices, AllowsBypass: f.newBypassCheckLocked()}
 	if err := f.agent.ConnectVM("activate_"+trigger, f.record.Vm, port, f.describeGuestLocked(), func(table *placement.Table, now time.Time) error {
 		table.SetWithdrawnEpoch(f.ID, model.Epoch(f.record.WithdrawnEpoch))
-		// No migration leads to epoch 1, so only the attach command stands behind it.
-		if entry.Role == placement.RoleRunning || epoch == 1 {
+		table.SetRestoredEpoch(f.ID, model.Epoch(f.record.RestoredEpoch))
+		if entry.Role == placement.RoleRunning || uint64(epoch) == getAttachEpoch(f.record) {
 			return cmp.Or(table.Attach(now, f.ID, epoch), f.reserveLocked(table, now))
 		}
 		// Sessions may be waiting, and Resume repeats its announcement quickly.

@@ -273,6 +273,10 @@ func (set *Set) RunDeletion(id model.VMID, deleteVM func() (hasLeft bool, err er
 
 // Attach states that vm, whose ID is id, runs in the given process.
 func (set *Set) Attach(id model.VMID, vm *ovgatev1.VMIdentity, process *ovgatev1.QEMUProcess) error {
+	restoredEpoch, err := set.findRestoredEpoch(id, process)
+	if err != nil {
+		return err
+	}
 	return set.runCommand(func() error {
 		f, err := set.findLiveFollower(id)
 		switch entry := set.Agent.GetEntry(id); {
@@ -285,7 +289,9 @@ func (set *Set) Attach(id model.VMID, vm *ovgatev1.VMIdentity, process *ovgatev1
 				"run 'ovgate vm place %s --host %s' and repeat this command: %w", id, entry.Role, id, set.Agent.Host().Name, placement.ErrConflict)
 		}
 		// A VM that has a greater epoch on this host learns it from the gateways or the directory.
-		if f, err = set.addFollower(&ovgatev1.QEMURecord{Vm: vm, Process: process, Epoch: 1}); err != nil {
+		record := &ovgatev1.QEMURecord{Vm: vm, Process: process, RestoredEpoch: uint64(restoredEpoch)}
+		record.Epoch = getAttachEpoch(record)
+		if f, err = set.addFollower(record); err != nil {
 			return err
 		}
 		return f.runCommand(func() error { return f.activateLocked("attach") })
