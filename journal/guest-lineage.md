@@ -56,4 +56,4 @@ Four pairs of moves without an offer and without a gap, on a path that reorders,
 The independent test of the sample found two bugs.
 
 - A segment from before the sample passed the check, because a true successor repeats only that until it gets an ACK. But so does the earlier copy, and 7 of 8 downloads were spliced. Such a segment now fails the check (`TestSegmentFromBeforeTheSamplePassesNoCheck`), which also resets a true successor that has missed the ACKs on both hosts. To acknowledge only up to the sample, and keep checking, would spare it. That was not built.
-- A guest takes the ACK number of a segment beyond a hole, but not its timestamp. It then has an old echo and never retransmits the sample, so its session hangs until the host timeout. That is open.
+- A guest takes the ACK number of a segment beyond a hole, but not its timestamp. It then has an old echo and never retransmits the sample, so its session hung until the host timeout. [An ACK at SND.UNA](bugs/hole-in-the-input-hangs-the-check.md) now gives it the timestamp.

@@ -218,7 +218,11 @@ func (c *Conn) RunTimers(now time.Duration) {
 	if c.receive.timerAt != 0 && c.receive.timerAt <= now && !c.deferHandshakeAck(now) {
 		c.receive.handleTimer()
 	}
-	if c.send.timerAt != 0 && c.send.timerAt <= now && !c.deferRetransmission(now) && !c.deferProbe(now) && c.send.handleTimer(now) {
-		c.owner.OnTimeout()
+	if c.send.timerAt != 0 && c.send.timerAt <= now && !c.deferRetransmission(now) && !c.deferProbe(now) {
+		isTimeout := c.send.handleTimer(now)
+		c.receive.isAckDue = c.receive.isAckDue || c.mayLackSampleEcho(now)
+		if isTimeout {
+			c.owner.OnTimeout()
+		}
 	}
 }

@@ -80,6 +80,22 @@ func (c *Conn) recordLineage(in *incoming, now time.Duration) {
 	}
 }
 
+// mayLackSampleEcho reports whether the guest's input may have a hole, while it has not echoed expectedEcho. It then takes the
+// number of an ACK at SND.NXT, but not its timestamp (RFC 7323, section 4.3), and passesSampleCheck would wait for it forever.
+func (c *Conn) mayLackSampleEcho(now time.Duration) bool {
+	s, l := &c.send, &c.lineage
+	return len(s.flights) > 0 && (s.probeCount > 0 || s.backoff > 0) && !c.isHoldingAck() &&
+		isEchoOlder(l.provenEcho, l.expectedEcho, c.timestamps.read(now))
+}
+
+// flushEchoAck precedes a due ACK with one at SND.UNA, whose timestamp such a guest takes.
+func (c *Conn) flushEchoAck(now time.Duration) {
+	if c.receive.isAckDue && c.mayLackSampleEcho(now) {
+		c.emitSegment(segment{sequence: c.send.unacknowledged, flags: header.TCPFlagAck}, now)
+		c.receive.isAckDue = true // A guest without a hole finds that segment unacceptable.
+	}
+}
+
 // BeginCopy precedes the first progress of another copy of the guest.
 func (c *Conn) BeginCopy() { c.lineage.isCopyNew = true }
 

@@ -24,3 +24,19 @@ func TestKnownBugRewrittenLastFlightPassesTheLineageCheck(t *testing.T) {
 		t.Errorf("received is %q, expected the bytes of both copies %q; if the bug is fixed, update the known issues", s.received, expected)
 	}
 }
+
+// The guest has the ACK for its first data, but leaves before the gateway doubts its upload, and so without that ACK's timestamp.
+func TestKnownBugGuestThatLeavesWithAHoleInItsInputNeverPassesTheCheck(t *testing.T) {
+	s, guest := startMovedGuestWithHole(t)
+	guest.sendBytes(s, "first")
+	guest.receiveBareAcks(s)
+	s.CheckLineage(strictCheck, s.now)
+	s.Resume(s.now)
+	for range 10 {
+		guest.waitForTimer(s)
+		guest.sendData(s, 0)
+	}
+	if guest.sendBytes(s, "second"); !s.IsCheckingLineage() || s.IsRolledBack() {
+		t.Error("the check has ended; if the bug is fixed, update the known issues")
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
 
@@ -203,5 +205,56 @@ func TestGuestThatHasHeardItsResumeNeedsNoLaterAck(t *testing.T) {
 	s.Resume(s.now)
 	if guest.sendData(s, 0); s.isPaused {
 		t.Error("the connection is paused, expected it to continue")
+	}
+}
+
+// receiveBareAcks takes the pending packets without payload, as on a host that loses large ones. It follows RFC 7323, section 4.3.
+func (guest *guestCopy) receiveBareAcks(s *script) {
+	s.Flush(s.now)
+	for _, packet := range s.packets {
+		if segment := header.TCP(header.IPv4(packet).Payload()); len(segment.Payload()) == 0 && segment.SequenceNumber() == localInitial+1+uint32(guest.received) {
+			guest.recent = segment.ParsedOptions().TSVal
+		}
+	}
+	s.events, s.packets = nil, nil
+}
+
+func (guest *guestCopy) waitForTimer(s *script) {
+	s.now = s.GetDeadline()
+	s.RunTimers(s.now)
+	guest.receiveBareAcks(s)
+}
+
+// startMovedGuestWithHole returns a guest that has lost the upload which followed its move.
+func startMovedGuestWithHole(t *testing.T) (*script, guestCopy) {
+	s, guest := startLineageScript(t)
+	s.now += time.Second
+	s.Pause(s.now)
+	s.ConfirmReachable()
+	s.Resume(s.now)
+	s.BeginCopy()
+	s.Write(make([]byte, testMSS))
+	guest.receiveBareAcks(s)
+	return s, guest
+}
+
+func TestGuestWithAHoleInItsInputPassesTheCheck(t *testing.T) {
+	for _, check := range []ovgatev1.LineageCheck{firstAckCheck, strictCheck} {
+		for _, isDataFirst := range []bool{false, true} {
+			s, guest := startMovedGuestWithHole(t)
+			if !isDataFirst {
+				guest.waitForTimer(s)
+			}
+			guest.sendBytes(s, "first")
+			guest.receiveBareAcks(s)
+			for isDataFirst && s.send.probeCount == 0 {
+				guest.waitForTimer(s)
+			}
+			s.CheckLineage(check, s.now)
+			s.Resume(s.now)
+			if guest.sendData(s, 0); s.isPaused {
+				t.Errorf("%s, isDataFirst %t: the connection is paused, expected it to continue", check, isDataFirst)
+			}
+		}
 	}
 }

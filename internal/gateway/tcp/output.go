@@ -70,6 +70,7 @@ func (c *Conn) flushSynchronized(allowance Allowance, now time.Duration, status 
 	if c.repair != nil {
 		c.advanceRepair(allowance.DataSize > 0, now)
 	}
+	c.flushEchoAck(now)
 	if c.state == stateSynchronized && !c.isHoldingData() {
 		status.HasSentNewData = c.flushData(allowance.DataSize, now)
 		send.describeData(status)
