@@ -118,7 +118,7 @@ func (leg *guestLeg) isAheadOf(host netip.AddrPort) bool {
 // It is needed only if run differs from that, or during a check of the lineage.
 func (leg *guestLeg) admitSegment(run guestRun, inner *packet.Packet) bool {
 	progress, segment := leg.lastProgress, inner.TCP
-	isAtLocation := run.host == leg.route.location.Host.Endpoint
+	isAtLocation, precedesLocation := run.host == leg.route.location.Host.Endpoint, run.epoch < leg.route.location.Epoch
 	if isAtLocation && run.epoch == 0 {
 		run.epoch = leg.route.location.Epoch // An agent sends a guest's queued packets before it has the epoch.
 	}
@@ -129,6 +129,8 @@ func (leg *guestLeg) admitSegment(run guestRun, inner *packet.Packet) bool {
 		return false
 	case leg.conn.IsCheckingLineage() && (!isAtLocation || run.epoch < progress.epoch):
 		return false
+	case leg.conn.IsCheckingLineage() && precedesLocation && leg.conn.IsSegmentOutdated(inner.Data, leg.loop.now):
+		return false // It may have left the guest long before the check. An earlier copy is still behind once its agent has the epoch.
 	case !isAtLocation && !mayBeReordered && leg.conn.IsSegmentOutdated(inner.Data, leg.loop.now):
 		return false
 	}

@@ -290,3 +290,30 @@ func TestNewProcessEndsOnlyASessionWhoseGuestIsBehind(t *testing.T) {
 		}
 	}
 }
+
+// runLineageProbes sends more probes than a lenient check needs for its decision.
+func (guest migratingGuest) runLineageProbes() {
+	guest.config.HostTimeout = time.Hour
+	for range 10 {
+		guest.now += time.Second
+		guest.stack.RunTimers()
+		guest.leg.conn.Transmit(tcp.Allowance{DataSize: 100})
+	}
+}
+
+func TestAckFromBeforeTheLocationFailsNoCheck(t *testing.T) {
+	for _, lateEpoch := range []model.Epoch{0, 1001} {
+		for _, receivedSize := range []int{0, len("upload")} {
+			guest := startAdvancedGuest(t)
+			guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Generation: 1, Epoch: 1002, State: model.StateRunning, Host: guest.destination})
+			guest.runLineageProbes()
+			if guest.sendAck(guest.destination, lateEpoch, 0); !guest.leg.isRelaying() {
+				t.Fatalf("a late ACK with epoch %d has ended the session", lateEpoch)
+			}
+			guest.sendAck(guest.destination, 1002, receivedSize)
+			if isExpected := receivedSize != 0; guest.leg.isRelaying() != isExpected {
+				t.Errorf("after %d bytes, isRelaying is %t, expected %t", receivedSize, !isExpected, isExpected)
+			}
+		}
+	}
+}
