@@ -18,6 +18,7 @@ import (
 // docs/known-issues.md has these bugs, so each test expects the wrong result.
 
 // The locations are those of "loadvm", which pauses the guest and continues an earlier copy in the same process.
+// A copy that has lost input marks no answer with a D-SACK block.
 func TestKnownBugRestoreOnTheSameHostContinuesASession(t *testing.T) {
 	guest := startAdvancedGuest(t)
 	guest.config.HostTimeout = time.Hour

@@ -9,6 +9,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/gateway/tcp"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
@@ -68,6 +69,45 @@ func (r *route) checkLineages(next model.Location, now time.Duration) {
 	}
 }
 
+// recordSuspension precedes the change of r.location to next. A pause on the guest's own host is all that an agent sees of loadvm.
+func (r *route) recordSuspension(next model.Location) {
+	isSameRun := next.Host == r.location.Host && next.Generation == r.location.Generation
+	if isSameRun && next.Epoch == r.location.Epoch {
+		return // The pause has ended.
+	}
+	isSuspension := isSameRun && next.State == model.StatePaused && r.location.GetOwner() == next.Host.Name
+	for _, leg := range r.legs {
+		if isSuspension && leg.isRelaying() && leg.admittedEpoch < next.Epoch && leg.lastProgress.epoch < next.Epoch {
+			leg.setSuspendedEpoch(next.Epoch)
+		} else if leg.suspendedEpoch != 0 {
+			leg.setSuspendedEpoch(0)
+		}
+	}
+}
+
+func (leg *guestLeg) setSuspendedEpoch(epoch model.Epoch) {
+	if leg.suspendedEpoch = epoch; leg.conn != nil {
+		leg.conn.SetRestoreProbe(epoch != 0)
+	}
+}
+
+// passesRestoreCheck takes each segment while suspendedEpoch is set. The agent has read one with that
+// epoch after all those with earlier epochs, however late the network delivers it.
+func (leg *guestLeg) passesRestoreCheck(run guestRun, inner *packet.Packet) bool {
+	isAtLocation, evidence := run.host == leg.route.location.Host.Endpoint, tcp.RestoreUnprovable
+	switch {
+	case run.epoch < leg.suspendedEpoch && leg.route.isPaused():
+		// After the probe, such a segment could be newer than the answer, from a fast path that lacks the epoch.
+		evidence = tcp.RestoreUndecided
+	case isAtLocation && run.epoch == leg.suspendedEpoch && leg.isRelaying() && !leg.isSuspended:
+		evidence = leg.conn.InspectResumedSegment(inner.Data, leg.loop.now)
+	}
+	if evidence != tcp.RestoreUndecided {
+		leg.setSuspendedEpoch(0)
+	}
+	return evidence != tcp.RestoreProven
+}
+
 // recordDeparture precedes the change of r.location to next.
 func (r *route) recordDeparture(next model.Location) {
 	switch {
@@ -115,7 +155,7 @@ func (leg *guestLeg) isAheadOf(host netip.AddrPort) bool {
 }
 
 // admitSegment reports whether the connection may take inner, a segment of run, and updates lastProgress.
-// It is needed only if run differs from that, or during a check of the lineage.
+// It is needed only if run differs from that, after a suspension, or during a check of the lineage.
 func (leg *guestLeg) admitSegment(run guestRun, inner *packet.Packet) bool {
 	progress, segment := leg.lastProgress, inner.TCP
 	isAtLocation, precedesLocation := run.host == leg.route.location.Host.Endpoint, run.epoch < leg.route.location.Epoch
@@ -132,6 +172,9 @@ func (leg *guestLeg) admitSegment(run guestRun, inner *packet.Packet) bool {
 	case leg.conn.IsCheckingLineage() && precedesLocation && leg.conn.IsSegmentOutdated(inner.Data, leg.loop.now):
 		return false // It may have left the guest long before the check. An earlier copy is still behind once its agent has the epoch.
 	case !isAtLocation && !mayBeReordered && leg.conn.IsSegmentOutdated(inner.Data, leg.loop.now):
+		return false
+	case leg.suspendedEpoch != 0 && !leg.passesRestoreCheck(run, inner):
+		leg.failRolledBackSession()
 		return false
 	}
 	leg.admittedEpoch = max(leg.admittedEpoch, run.epoch)

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"testing"
@@ -314,6 +315,62 @@ func TestAckFromBeforeTheLocationFailsNoCheck(t *testing.T) {
 			if isExpected := receivedSize != 0; guest.leg.isRelaying() != isExpected {
 				t.Errorf("after %d bytes, isRelaying is %t, expected %t", receivedSize, !isExpected, isExpected)
 			}
+		}
+	}
+}
+
+// sendProbeAnswer sends an ACK with a D-SACK block of one byte.
+func (guest migratingGuest) sendProbeAnswer(epoch model.Epoch, receivedSize int) {
+	first := guest.peer.firstSequence
+	datagram := encodeGuestDatagram(guest.leg.connection.GatewayPort, header.TCPFlagAck, 1, first+uint32(receivedSize))
+	datagram = binary.BigEndian.AppendUint64(append(datagram, header.TCPOptionNOP, header.TCPOptionNOP, header.TCPOptionSACK, 10), uint64(first-2)<<32|uint64(first-1))
+	inner := header.IPv4(datagram[tunnel.HeaderSize:])
+	inner.SetTotalLength(uint16(len(inner)))
+	inner.SetChecksum(0)
+	inner.SetChecksum(^inner.CalculateChecksum())
+	segment := header.TCP(inner.Payload())
+	segment.SetDataOffset(uint8(len(segment)))
+	segment.SetChecksum(0)
+	segment.SetChecksum(^segment.CalculateChecksum(header.PseudoHeaderChecksum(header.TCPProtocolNumber, inner.SourceAddress(), inner.DestinationAddress(), uint16(len(segment)))))
+	guest.sendDatagram(guest.source, epoch, datagram)
+}
+
+func TestOnlyAnAnswerFromAfterASuspensionShowsARestore(t *testing.T) {
+	const size = len("upload")
+	type step = func(migratingGuest)
+	announce := func(epoch model.Epoch, state model.State) step {
+		return func(guest migratingGuest) {
+			guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Epoch: epoch, State: state, Host: guest.source, Source: guest.source.Name})
+		}
+	}
+	answer := func(epoch model.Epoch, receivedSize int) step {
+		return func(guest migratingGuest) { guest.sendProbeAnswer(epoch, receivedSize) }
+	}
+	pause, resume := announce(2, model.StatePaused), announce(2, model.StateRunning)
+	for name, test := range map[string]struct {
+		steps          []step
+		isExpectedOpen bool
+	}{
+		"earlier copy":                      {[]step{answer(1, size), pause, resume, answer(2, 0)}, false},
+		"progress in transit at the pause":  {[]step{pause, answer(1, size), resume, answer(2, 0)}, false},
+		"true successor":                    {[]step{answer(1, size), pause, resume, answer(2, size), answer(2, 0)}, true},
+		"late answer from before the pause": {[]step{answer(1, size), pause, answer(1, 0), resume, answer(1, 0)}, true},
+		"progress before the location":      {[]step{answer(2, size), pause, resume, answer(2, 0)}, true},
+		"progress with the former epoch":    {[]step{pause, resume, answer(1, size), answer(2, 0)}, true},
+		"progress with a later epoch":       {[]step{pause, resume, answer(3, size), answer(2, 0)}, true},
+		"later location":                    {[]step{answer(1, size), pause, announce(3, model.StateRunning), answer(2, 0)}, true},
+		"no pause":                          {[]step{answer(1, size), resume, answer(2, 0)}, true},
+	} {
+		guest := startMigratingGuest(t)
+		guest.leg.Write([]byte("up"))
+		guest.answerPackets()
+		guest.leg.Write([]byte("load"))
+		guest.leg.conn.Transmit(tcp.Allowance{DataSize: 100})
+		for _, run := range test.steps {
+			run(guest)
+		}
+		if guest.leg.isRelaying() != test.isExpectedOpen {
+			t.Errorf("%s: isRelaying is %t, expected %t", name, !test.isExpectedOpen, test.isExpectedOpen)
 		}
 	}
 }

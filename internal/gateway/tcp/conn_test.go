@@ -62,6 +62,10 @@ func (s *script) ReservePacket(size int) []byte {
 }
 
 func (s *script) inject(flags header.TCPFlags, offset, acknowledged int, payload, options []byte) {
+	s.injectRaw(s.encodeSegment(flags, offset, acknowledged, payload, options))
+}
+
+func (s *script) encodeSegment(flags header.TCPFlags, offset, acknowledged int, payload, options []byte) header.TCP {
 	if len(payload) > 0 {
 		flags |= header.TCPFlagPsh
 	}
@@ -70,14 +74,16 @@ func (s *script) inject(flags header.TCPFlags, offset, acknowledged int, payload
 		SeqNum: guestInitial + 1 + uint32(offset), AckNum: localInitial + 1 + uint32(acknowledged),
 		DataOffset: uint8(header.TCPMinimumSize + len(options)), Flags: flags, WindowSize: s.window,
 	})
-	s.injectRaw(append(append(segment, options...), payload...))
+	return append(append(segment, options...), payload...)
 }
 
-func (s *script) injectRaw(segment header.TCP) {
+func (s *script) injectRaw(segment header.TCP) { s.Input(s.encodePacket(segment), s.now) }
+
+func (s *script) encodePacket(segment header.TCP) []byte {
 	segment.SetChecksum(0)
 	segment.SetChecksum(^checksum.Sum(segment, s.sumPseudoHeader(len(segment))))
 	s.identification++
-	s.Input(append([]byte{0: 0x45, 5: s.identification, ipHeaderSize - 1: 0}, segment...), s.now)
+	return append([]byte{0: 0x45, 5: s.identification, ipHeaderSize - 1: 0}, segment...)
 }
 
 // expect compares the events and packets since the last call. A packet is "FLAGS offset+size ack N".

@@ -15,6 +15,8 @@ import (
 // So a checked connection sends nothing but unacceptable probes until the guest has shown them (journal/guest-lineage.md).
 
 const (
+	// probeDistance separates a probe's byte from SND.UNA.
+	probeDistance = 2
 	// farProbeAttempt is the first attempt with a second probe, for a guest whose numbers are behind in both directions.
 	farProbeAttempt = 3
 	// farProbeDistance puts the numbers of that probe outside every window.
@@ -46,6 +48,8 @@ type lineage struct {
 	isRolledBack                  bool
 	isProbeDue                    bool
 	attemptCount                  uint8
+	// isWindowUnshrunk is set while this Conn has sent every window of the connection, and none was zero or has lowered the edge.
+	isWindowUnshrunk, isRestoreProbeDue bool
 	// probeAt is the time of the check's next attempt. It is 0 while the owner has paused the connection.
 	probeAt time.Duration
 }
@@ -216,15 +220,20 @@ func (c *Conn) runLineageTimer(now time.Duration) {
 	}
 }
 
-// flushLineageProbe sends a byte that ends before SND.UNA, so that the guest answers it without taking its timestamp or its ACK.
+// emitLineageProbe sends a byte that ends before SND.UNA, so that the guest answers it without taking its timestamp or its ACK.
+func (c *Conn) emitLineageProbe(now time.Duration) repairAck {
+	fields := repairAck{acknowledgment: c.receive.next, window: c.receive.getWindow()}
+	c.emitSegment(segment{sequence: c.avoidCookie(c.send.unacknowledged-probeDistance, fields.acknowledgment), flags: header.TCPFlagAck, payloadSize: 1, repair: &fields}, now)
+	return fields
+}
+
 func (c *Conn) flushLineageProbe(allowance Allowance, now time.Duration, status *Status) {
 	l := &c.lineage
 	if !l.isProbeDue || allowance.DataSize == 0 {
 		status.HasBacklog = l.isProbeDue
 		return
 	}
-	fields := repairAck{acknowledgment: c.receive.next, window: c.receive.getWindow()}
-	c.emitSegment(segment{sequence: c.avoidCookie(c.send.unacknowledged-2, fields.acknowledgment), flags: header.TCPFlagAck, payloadSize: 1, repair: &fields}, now)
+	fields := c.emitLineageProbe(now)
 	if l.attemptCount >= farProbeAttempt {
 		// Linux ignores a byte that is new to it and acknowledges unsent data. A firewall's RST for this probe is out of sequence.
 		fields.acknowledgment -= farProbeDistance

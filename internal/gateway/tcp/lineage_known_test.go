@@ -40,3 +40,11 @@ func TestKnownBugGuestThatLeavesWithAHoleInItsInputNeverPassesTheCheck(t *testin
 		t.Error("the check has ended; if the bug is fixed, update the known issues")
 	}
 }
+
+// After loadvm, the earlier copy writes beyond its lost output before the probe has reached it.
+func TestKnownBugRewrittenOutputEndsTheRestoreCheck(t *testing.T) {
+	s, earlier, _ := startPausedScript(t, (*guestCopy).exchangeData, (*guestCopy).exchangeData)
+	if evidence := earlier.inspectSegment(s, 30, 0); evidence != RestoreUnprovable {
+		t.Errorf("the evidence is %d, expected RestoreUnprovable; if the bug is fixed, update the known issues", evidence)
+	}
+}

@@ -70,6 +70,7 @@ func (c *Conn) flushSynchronized(allowance Allowance, now time.Duration, status 
 	if c.repair != nil {
 		c.advanceRepair(allowance.DataSize > 0, now)
 	}
+	isProbeHeldBack := c.flushRestoreProbe(allowance, now)
 	c.flushEchoAck(now)
 	if c.state == stateSynchronized && !c.isHoldingData() {
 		status.HasSentNewData = c.flushData(allowance.DataSize, now)
@@ -83,7 +84,7 @@ func (c *Conn) flushSynchronized(allowance Allowance, now time.Duration, status 
 	if c.isHoldingAck() {
 		isRepeatDue = c.repair.isDue
 	}
-	status.HasBacklog = status.HasBacklog || isRepeatDue || receive.credit > 0
+	status.HasBacklog = status.HasBacklog || isProbeHeldBack || isRepeatDue || receive.credit > 0
 }
 
 func (s *sender) describeData(status *Status) {

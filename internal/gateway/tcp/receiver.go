@@ -88,6 +88,7 @@ func (c *Conn) ShrinkWindow(decrement int) bool {
 		r.credit -= fromCredit
 		r.edge -= seqnum.Value(int32(decrement) - fromCredit)
 		r.isAckDue = true
+		c.lineage.isWindowUnshrunk = c.lineage.isWindowUnshrunk && r.advertisedEdge.LessThanEq(r.edge)
 	}
 	return true
 }

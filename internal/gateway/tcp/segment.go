@@ -93,6 +93,7 @@ func (c *Conn) emitSegment(outgoing segment, now time.Duration) []byte {
 
 	acknowledgment, window := seqnum.Value(0), uint16(0xFFFF)
 	if outgoing.flags.Contains(header.TCPFlagAck) {
+		previousEdge := c.receive.advertisedEdge
 		switch {
 		case outgoing.repair != nil:
 			acknowledgment, window = outgoing.repair.acknowledgment, c.receive.encodeWindow(outgoing.repair.window)
@@ -101,6 +102,7 @@ func (c *Conn) emitSegment(outgoing segment, now time.Duration) []byte {
 		default:
 			acknowledgment, window = c.getAcknowledgment(outgoing.isProbe, now), c.advertiseRepairWindow(outgoing.isProbe)
 		}
+		c.recordWindow(acknowledgment, window, previousEdge)
 	}
 	data := packet[ipHeaderSize:]
 	binary.BigEndian.PutUint64(data, uint64(c.ports)<<32|uint64(outgoing.sequence))

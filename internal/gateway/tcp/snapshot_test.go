@@ -29,7 +29,8 @@ func TestSnapshotCoversEveryField(t *testing.T) {
 		send.mss send.congestionWindow send.slowStartThreshold send.avoidanceCredit send.isCongestionLimited send.scoreboard
 		send.timer send.timerAt send.backoff send.isProbeDue send.probeCount send.isResuming send.newDataLimit
 		receive.isGuestBacklogged receive.isAckDue receive.isSACKDue receive.isRepeatDue receive.isInteractive receive.unackedSegmentCount
-		receive.repeatsLeft receive.repeatShift receive.timerAt receive.nextChallenge receive.fragmentEnd lineage.isRolledBack lineage.isProbeDue lineage.attemptCount lineage.probeAt lineage.resumeTimestamp`
+		receive.repeatsLeft receive.repeatShift receive.timerAt receive.nextChallenge receive.fragmentEnd lineage.isRolledBack lineage.isProbeDue lineage.attemptCount lineage.probeAt lineage.resumeTimestamp
+		lineage.isWindowUnshrunk lineage.isRestoreProbeDue`
 	testenv.RequireListedFields(t, reflect.TypeFor[Conn](), exported, constant, rebuilt)
 }
 

@@ -1,0 +1,81 @@
+package tcp
+
+import (
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+)
+
+// QEMU's loadvm looks like a pause. So after a pause on one host, the connection sends one probe, and continues without
+// waiting. Only an answer that has provably left the guest after all its known progress can show an earlier copy
+// (journal/bugs/restore-on-the-same-host-splices-a-stream.md).
+
+// RestoreEvidence is what a segment shows about a guest that has continued after a pause.
+type RestoreEvidence uint8
+
+// The results of InspectResumedSegment.
+const (
+	// RestoreUndecided means that the segment does not advance the connection.
+	RestoreUndecided RestoreEvidence = iota
+	// RestoreUnprovable means that the guest has answered correctly, or that a later answer may be behind only because it is late.
+	RestoreUnprovable
+	RestoreProven
+)
+
+// SetRestoreProbe requests a probe after the next Resume, or cancels it. Only Linux with SACK marks its answer.
+func (c *Conn) SetRestoreProbe(isDue bool) {
+	c.lineage.isRestoreProbeDue = isDue && c.hasSACK && c.isGuestLinux && !c.send.isUnconfirmed
+}
+
+// flushRestoreProbe precedes the ACK and the data of a resume, which would give the guest a new timestamp.
+func (c *Conn) flushRestoreProbe(allowance Allowance, now time.Duration) (isHeldBack bool) {
+	// A repair sends the same probe. The guest's firewall may reject a byte that is a whole window before SND.NXT.
+	if !c.lineage.isRestoreProbeDue || c.repair != nil || c.receive.hasFin || uint32(c.send.getOutstanding())+probeDistance >= c.send.maxWindow {
+		return false
+	}
+	if allowance.DataSize > 0 {
+		c.emitLineageProbe(now)
+		c.lineage.isRestoreProbeDue = false
+	}
+	return c.lineage.isRestoreProbeDue
+}
+
+// InspectResumedSegment takes packet, an argument for Input, before that. The caller knows that the host has
+// read it after every segment that has advanced the connection, which ends with any result but RestoreUndecided.
+func (c *Conn) InspectResumedSegment(packet []byte, now time.Duration) RestoreEvidence {
+	var in incoming
+	if c.state != stateSynchronized || c.send.isUnconfirmed || c.receive.hasFin || c.IsCheckingLineage() {
+		return RestoreUnprovable
+	} else if !c.parseSegment(packet, &in) {
+		return RestoreUndecided
+	}
+	// Any other ACK may have waited in a queue of the guest while later segments overtook it.
+	answersProbe := in.flags == header.TCPFlagAck && len(in.payload) == 0 && in.getDuplicateSize() == 1
+	hasNewEcho := in.timestampEcho != c.lineage.provenEcho && !isEchoOlder(in.timestampEcho, c.lineage.provenEcho, c.timestamps.read(now))
+	switch {
+	case answersProbe && (c.isOutdated(&in, now) || c.lacksOutput(&in)):
+		return RestoreProven
+	case answersProbe, hasNewEcho, c.receive.next.LessThan(in.getPayloadEnd()), c.send.unacknowledged.LessThan(in.acknowledgment):
+		return RestoreUnprovable
+	}
+	return RestoreUndecided
+}
+
+// lacksOutput reports whether the bare ACK in precedes the end of the guest's data. A true successor
+// lowers the sequence number of an ACK only to the edge of a window that has shrunk.
+func (c *Conn) lacksOutput(in *incoming) bool {
+	least := c.receive.next
+	if c.write.hasSentBulk {
+		least -= WindowUnit // The scale rounds down the edge of a window that the guest may have filled.
+	}
+	return c.lineage.isWindowUnshrunk && c.isGuestLinux && in.sequence.LessThan(least)
+}
+
+// recordWindow takes the fields of each outgoing ACK, and the edge that was advertised before it.
+// Linux accepts a zero window even from a late segment.
+func (c *Conn) recordWindow(acknowledgment seqnum.Value, window uint16, previousEdge seqnum.Value) {
+	if window == 0 || acknowledgment.Add((seqnum.Size(window)+1)<<c.receive.windowScale).LessThanEq(previousEdge) {
+		c.lineage.isWindowUnshrunk = false
+	}
+}
