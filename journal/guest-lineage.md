@@ -45,11 +45,11 @@ None of these was built.
 
 ## What cannot be decided
 
-Let the discarded copy send n bytes with the echo that the earlier copy has too, and then nothing. Let the earlier copy write n other bytes. Its packets then have the numbers and the echo of a true successor that has missed one ACK and retransmits. Only the payload differs. Without timestamps, the same holds for any amount of output, so the history's rule stays for those guests.
+Let the discarded copy send n bytes with the echo that the earlier copy has too, and then nothing. Let the earlier copy write n other bytes. Its packets then have the numbers and the echo of a true successor that has missed one ACK and retransmits. Only the payload differs. Without timestamps, the same holds for any amount of output, so the history's rule stays for those guests. It resets their sessions at a placement after a real return. A session that has got new input on the destination could be exempt, since RCV.NXT would show an earlier copy. That was not built: a download would still be reset, and the destination's agent can forward that input to the earlier copy.
 
 ## What remains
 
-Four pairs of moves without an offer and without a gap, on a path that reorders, reset 1 of 18 sessions. The probable cause is a window that the repair of the guest's timers had shrunk. A state file that is restored and attached on the VM's own host changes no location, and looks like an agent's restart. Only the agent knows that the process is new, and no location has a field for that yet. A transfer's snapshot has no location, so a successor does not check a placement that falls between the freeze and the adoption. A restore within one process, such as `loadvm`, is no move, and splices a stream in the tester's script. Only SND.NXT shows that script's loss, so every pause would have to end with the strict check, whose false resets would then follow a plain `stop` and `cont`. That was not built. A stateful firewall in the earlier copy can drop every probe, and the session then ends at the host timeout.
+[A second move within 0.1 s](bugs/quick-second-move-resets-a-session.md) can reset a session. A transfer's snapshot has no location, so a successor does not check a placement that falls between the freeze and the adoption. [A new process on the VM's own host](bugs/new-process-splices-a-stream.md) gets the check of a placement. `loadvm` gets [a weaker one](bugs/restore-on-the-same-host-splices-a-stream.md), since false resets of the strict check would follow a plain `stop` and `cont`. A stateful firewall in the earlier copy can drop every probe, and the session then ends at the host timeout.
 
 ## Finds in the sample's check
 

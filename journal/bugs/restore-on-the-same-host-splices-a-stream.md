@@ -24,6 +24,31 @@ A migration gets neither a probe nor a wait. A pause on one host costs a probe a
 
 **Why it is not kept.** Its independent test reset sessions whose guest had never moved: 18 of 128 when 30% of the packets came 1 s late, and 31 of 82 with duplicates and a stop of the agent for 0.5 s. A late ACK began the check, and the next one failed it. Six probes and three equal ACKs ended those resets, but only lower their probability. A restore on the guest's own host is an operator's command with a workaround, and late packets are not.
 
-Rule 2 alone caused no false reset, and could be tried by itself for `loadvm`. Neither rule notices a copy that has rewritten all its lost output before the gateway hears its ACK.
+Rule 2 alone caused no false reset. But it needs a guest's clock that does not go back, as the emulated one did not, so it would miss a guest whose clock is restored with it.
 
-**Test.** The bug is open: `loop.TestKnownBugRestoreOnTheSameHostContinuesASession`.
+**Fix for the new process.** [The agent states it](new-process-splices-a-stream.md).
+
+**Fix for `loadvm`, in part.** The agent cannot state it: the command gives only `STOP` and `RESUME`, and after `stop` no event at all. So the gateway asks, and accepts only a proof. After a pause on one host, each connection sends one byte from before SND.UNA, unless its repair does, and continues without waiting. An ACK resets the session if all of these hold:
+
+1. It has the pause's epoch, and nothing with that epoch, or since the resume, has advanced the connection. So the agent has read it after all known progress, however late the network delivers it.
+2. It has a D-SACK block of one byte. So it answers a probe, and is no older ACK that later segments have overtaken in the guest.
+3. Its acknowledgment number or its echo is behind, or its sequence number is. The last counts only if this gateway has sent every window of the connection, and none was zero or has lowered the edge.
+
+No rule uses a clock or a count of attempts. In doubt the session continues, as it did before.
+
+| Option | Why not |
+| --- | --- |
+| The lenient check after each pause | It adds a round trip to each pause, and misses the loss of one flight, as in the tester's script. |
+| The agent states a possible restore if the disk has a snapshot | Each pause of such a guest would risk the false resets of the strict check. |
+| Follow the job of `snapshot-load` | It does not cover `loadvm`, and the guest's packets can precede the statement. |
+| Drop new data whose acknowledgment number is behind | It would cover lost input, but an agent's copy of a lost segment looks the same. |
+
+None of these was built.
+
+**Measurements.** The control of the tester's script was exact. Its download was reset, and so were those with a line every 20 and 300 ms, the latter also at a round trip of 20 ms. 133 pauses and `savevm` commands ended none of 48 sessions: 65 while 30% of the packets came 1 s late and others twice, and 68 with 20 ms of jitter, 2% loss and duplicates.
+
+**Cost.** One probe and its answer for each connection to a Linux guest after a pause on one host, and three comparisons for each outgoing ACK. A migration gets no probe.
+
+**What remains.** A copy that has lost input marks no answer with a D-SACK block. One that writes beyond its lost output before the probe arrives ends the check. The probe is not repeated. A pause under an offer names the destination, and begins no check.
+
+**Tests.** `tcp.TestOnlyTheAnswerOfAnEarlierCopyProvesARestore`, `TestProgressAfterAResumeEndsTheRestoreCheck`, `TestRestoreProbePrecedesTheAckOfAResume` and `loop.TestOnlyAnAnswerFromAfterASuspensionShowsARestore`. `loop.TestKnownBugRestoreOnTheSameHostContinuesASession` and `tcp.TestKnownBugRewrittenOutputEndsTheRestoreCheck` show what remains.

@@ -48,3 +48,22 @@ func TestKnownBugRewrittenOutputEndsTheRestoreCheck(t *testing.T) {
 		t.Errorf("the evidence is %d, expected RestoreUnprovable; if the bug is fixed, update the known issues", evidence)
 	}
 }
+
+// The guest has all of its state, but has missed the ACKs of two hosts, and so retransmits a segment from before the sample.
+func TestKnownBugGuestThatHasMissedTheAcksOfTwoHostsFailsTheCheck(t *testing.T) {
+	s, guest := startLineageScript(t)
+	retransmitting := guest
+	guest.sendData(s, 10)
+	s.now += time.Second
+	s.Resume(s.now)
+	s.BeginCopy()
+	guest.sendData(s, 10)
+	s.CheckLineage(strictCheck, s.now)
+	s.Resume(s.now)
+	if guest.sendData(s, 0); s.IsRolledBack() {
+		t.Fatal("the guest's bare ACK has failed the check")
+	}
+	if retransmitting.sendData(s, 10); !s.IsRolledBack() {
+		t.Error("the connection continues; if the bug is fixed, update the known issues")
+	}
+}
