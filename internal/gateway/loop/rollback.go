@@ -169,6 +169,8 @@ func (leg *guestLeg) admitSegment(run guestRun, inner *packet.Packet) bool {
 		return false
 	case leg.conn.IsCheckingLineage() && (!isAtLocation || run.epoch < progress.epoch):
 		return false
+	case leg.conn.IsCheckingLineage() && precedesLocation && run.epoch < leg.route.location.RestoredEpoch:
+		return false // The previous process has sent it.
 	case leg.conn.IsCheckingLineage() && precedesLocation && leg.conn.IsSegmentOutdated(inner.Data, leg.loop.now):
 		return false // It may have left the guest long before the check. An earlier copy is still behind once its agent has the epoch.
 	case !isAtLocation && !mayBeReordered && leg.conn.IsSegmentOutdated(inner.Data, leg.loop.now):

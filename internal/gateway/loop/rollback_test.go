@@ -209,14 +209,9 @@ func TestUnannouncedMoveEndsOnlyASessionWhoseGuestIsBehind(t *testing.T) {
 				if test.isOnSource {
 					location.Host = guest.source
 				}
-				guest.now, guest.config.HostTimeout = guest.now+minRestoreDuration, time.Hour
+				guest.now += minRestoreDuration
 				guest.moveRoute(guest.leg.route, location)
-				// A lenient check decides after some probes.
-				for range 5 {
-					guest.now += time.Second
-					guest.stack.RunTimers()
-					guest.leg.conn.Transmit(tcp.Allowance{DataSize: 100})
-				}
+				guest.runLineageProbes()
 				if location.Host != guest.destination && guest.sendAck(guest.destination, 1001, len("upload")) {
 					t.Error("the previous copy has answered the check")
 				}
@@ -280,6 +275,9 @@ func TestNewProcessEndsOnlyASessionWhoseGuestIsBehind(t *testing.T) {
 		guest.now += minRestoreDuration
 		location := model.Location{VM: fuzzHeader.VM, Epoch: 1002, State: model.StateRunning, Host: guest.destination, RestoredEpoch: 1002}
 		guest.moveRoute(guest.leg.route, location)
+		if guest.sendAck(guest.destination, 1001, len("upload")) {
+			t.Error("a late ACK of the previous process has answered the check")
+		}
 		guest.sendAck(guest.destination, location.Epoch, receivedSize)
 		if isExpected := receivedSize != 0; guest.leg.isRelaying() != isExpected {
 			t.Fatalf("after %d bytes, isRelaying is %t, expected %t", receivedSize, !isExpected, isExpected)
@@ -295,7 +293,7 @@ func TestNewProcessEndsOnlyASessionWhoseGuestIsBehind(t *testing.T) {
 // runLineageProbes sends more probes than a lenient check needs for its decision.
 func (guest migratingGuest) runLineageProbes() {
 	guest.config.HostTimeout = time.Hour
-	for range 10 {
+	for range 5 {
 		guest.now += time.Second
 		guest.stack.RunTimers()
 		guest.leg.conn.Transmit(tcp.Allowance{DataSize: 100})
