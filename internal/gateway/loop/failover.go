@@ -83,7 +83,8 @@ func (s *relay) sendFailoverTicket() {
 
 // markPacket tells the agent which of the guest's bytes the client has.
 func (leg *guestLeg) markPacket(datagram []byte) {
-	if leg.isRelaying() && leg.holding != nil {
+	// A lineage probe's numbers may be far from the stream's. With a mark, the agent would replace its record for them.
+	if leg.isRelaying() && leg.holding != nil && !leg.conn.IsCheckingLineage() {
 		offset := leg.session.machine.GetReplayOffset()
 		leg.holding.protection.markedOffset = offset
 		tunnel.NewReplayMark(leg.conn.GetFirstGuestSequence() + uint32(offset)).Encode(datagram)

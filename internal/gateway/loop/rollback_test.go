@@ -372,3 +372,35 @@ func TestOnlyAnAnswerFromAfterASuspensionShowsARestore(t *testing.T) {
 		}
 	}
 }
+
+func TestLineageProbeHasNoReplayMark(t *testing.T) {
+	guest := startMigratingGuest(t)
+	guest.leg.isProtected, guest.leg.holding = true, &holding{}
+	t.Cleanup(func() { guest.leg.holding = nil })
+	countPackets := func() (markedCount, unmarkedCount int) {
+		guest.flushTunnel()
+		guest.receiveDatagrams(func(_ netip.AddrPort, datagram []byte) {
+			var outer tunnel.Header
+			if _, err := tunnel.Parse(datagram, &outer); err == nil && outer.Mark != 0 {
+				markedCount++
+			} else if err == nil {
+				unmarkedCount++
+			}
+		})
+		return markedCount, unmarkedCount
+	}
+	guest.leg.Write([]byte("upload"))
+	guest.answerPackets()
+	guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Generation: 1, Epoch: 2, State: model.StateRunning, Host: guest.source})
+	guest.runLineageProbes()
+	// The last two attempts have a far probe too.
+	if markedCount, unmarkedCount := countPackets(); markedCount != 0 || unmarkedCount != 7 {
+		t.Errorf("during the check, markedCount is %d and unmarkedCount %d, expected 0 and 7", markedCount, unmarkedCount)
+	}
+	guest.sendDatagram(guest.source, 2, encodeGuestDatagram(guest.leg.connection.GatewayPort, header.TCPFlagAck, 1, guest.peer.firstSequence+uint32(len("upload"))))
+	guest.leg.Write([]byte("more"))
+	guest.leg.conn.Transmit(tcp.Allowance{DataSize: 100})
+	if markedCount, unmarkedCount := countPackets(); markedCount == 0 || unmarkedCount != 0 {
+		t.Errorf("after the check, markedCount is %d and unmarkedCount %d, expected only marked packets", markedCount, unmarkedCount)
+	}
+}
