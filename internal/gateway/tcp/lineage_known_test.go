@@ -67,3 +67,17 @@ func TestKnownBugGuestThatHasMissedTheAcksOfTwoHostsFailsTheCheck(t *testing.T) 
 		t.Error("the connection continues; if the bug is fixed, update the known issues")
 	}
 }
+
+// The guest has all of its state. Linux lowers the sequence number of its ACK to the edge of a repair's window.
+func TestKnownBugAckAtAShrunkWindowFailsTheStrictCheck(t *testing.T) {
+	s, guest := startLineageScript(t)
+	lowered := guest
+	guest.sendData(s, 4*smallRepairWindow)
+	s.emitRepairAck(repairAck{acknowledgment: s.receive.next - 4*smallRepairWindow, window: smallRepairWindow}, s.now)
+	lowered.sent += smallRepairWindow
+	s.CheckLineage(strictCheck, s.now)
+	s.Resume(s.now)
+	if lowered.sendData(s, 0); !s.IsRolledBack() {
+		t.Error("the connection continues; if the bug is fixed, update the known issues")
+	}
+}
