@@ -12,4 +12,4 @@
 
 **What remains.** A late ACK with the location's own epoch still counts. It can be behind only if the connection has advanced at that epoch before the gateway had the location.
 
-**Test.** `TestAckFromBeforeTheLocationFailsNoCheck`.
+**Tests.** `TestAckFromBeforeTheLocationFailsNoCheck`, and `TestKnownBugLateAckWithThePlacementsEpochResetsASession` for the remainder.

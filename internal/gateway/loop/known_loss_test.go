@@ -36,6 +36,19 @@ func TestKnownBugRestoreOnTheSameHostContinuesASession(t *testing.T) {
 	}
 }
 
+// The agent has the placement's epoch before the gateway, and the guest's second ACK overtakes its first.
+func TestKnownBugLateAckWithThePlacementsEpochResetsASession(t *testing.T) {
+	guest := startAdvancedGuest(t)
+	guest.leg.Write([]byte("more"))
+	guest.leg.conn.Transmit(tcp.Allowance{DataSize: 100})
+	guest.sendAck(guest.destination, 1002, len("uploadmore"))
+	guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Generation: 1, Epoch: 1002, State: model.StateRunning, Host: guest.destination})
+	guest.runLineageProbes()
+	if guest.sendAck(guest.destination, 1002, len("upload")); guest.leg.isRelaying() {
+		t.Error("the session continues, expected a reset; if the bug is fixed, update the known issues")
+	}
+}
+
 func TestKnownBugClientThatIsKilledAfterTheCommitLosesBytesBeyond64KiB(t *testing.T) {
 	const frameSize, frameCount, earlySize = 8 << 10, 9, len("hello")
 	holder, s, client := freezeSession(t)
