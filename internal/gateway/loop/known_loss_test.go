@@ -18,6 +18,7 @@ import (
 // docs/known-issues.md has these bugs, so each test expects the wrong result.
 
 // The locations are those of "loadvm", which pauses the guest and continues an earlier copy in the same process.
+// A copy that has lost input marks no answer with a D-SACK block.
 func TestKnownBugRestoreOnTheSameHostContinuesASession(t *testing.T) {
 	guest := startAdvancedGuest(t)
 	guest.config.HostTimeout = time.Hour
@@ -32,6 +33,19 @@ func TestKnownBugRestoreOnTheSameHostContinuesASession(t *testing.T) {
 		if !guest.sendAck(guest.destination, 1003, 0) || !guest.leg.isRelaying() || guest.leg.conn.IsCheckingLineage() {
 			t.Fatal("the gateway doubts the earlier copy; if the bug is fixed, update the known issues")
 		}
+	}
+}
+
+// The agent has the placement's epoch before the gateway, and the guest's second ACK overtakes its first.
+func TestKnownBugLateAckWithThePlacementsEpochResetsASession(t *testing.T) {
+	guest := startAdvancedGuest(t)
+	guest.leg.Write([]byte("more"))
+	guest.leg.conn.Transmit(tcp.Allowance{DataSize: 100})
+	guest.sendAck(guest.destination, 1002, len("uploadmore"))
+	guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Generation: 1, Epoch: 1002, State: model.StateRunning, Host: guest.destination})
+	guest.runLineageProbes()
+	if guest.sendAck(guest.destination, 1002, len("upload")); guest.leg.isRelaying() {
+		t.Error("the session continues, expected a reset; if the bug is fixed, update the known issues")
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/gateway/tcp"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
@@ -16,7 +17,8 @@ import (
 // A QEMU migration leaves a stopped copy of the guest on its source. If that continues after the destination's has run, the
 // guest's TCP state has gone back, and it sends other bytes under sequence numbers that the gateway has used. So a connection
 // that has advanced on the destination takes no segment of the source until the VM is there again, and ends if that is a rollback.
-// The source states a rollback that it knows of. After any move that no pause has announced, the guest's own TCP state decides.
+// The source states a rollback that it knows of. After any move that no pause has announced,
+// and in a new process on the same host, the guest's own TCP state decides.
 
 // minRestoreDuration is the silence below which a placement on a guest's own host is hardly for a new process.
 const minRestoreDuration = time.Second
@@ -41,7 +43,8 @@ func (run guestRun) isForkOf(earlier guestRun) bool {
 func (r *route) checkLineages(next model.Location, now time.Duration) {
 	isPlacement, owner := next.Generation != r.location.Generation, next.GetOwner()
 	isAnnounced := owner == "" || owner == r.location.GetOwner() || owner == r.location.Host.Name
-	if next.State == model.StateDeleted || isAnnounced && !isPlacement {
+	mayBeRestored := isPlacement || next.RestoredEpoch > r.location.Epoch
+	if next.State == model.StateDeleted || isAnnounced && !mayBeRestored {
 		return
 	}
 	isHeardThere := next.Host.Endpoint == r.location.Host.Endpoint && now-r.heardAt < minRestoreDuration
@@ -51,10 +54,10 @@ func (r *route) checkLineages(next model.Location, now time.Duration) {
 		case !leg.isRelaying():
 		case isPlacement && !leg.conn.HasTimestamps() && leg.isAheadOf(host):
 			leg.failRolledBackSession()
-		case isPlacement && (isHeardThere || progress.host == host && host != r.location.Host.Endpoint):
+		case mayBeRestored && (isHeardThere || progress.host == host && host != r.location.Host.Endpoint):
 			// Usually that guest still runs, with segments and ACKs in transit.
 			leg.conn.CheckLineage(ovgatev1.LineageCheck_LINEAGE_CHECK_LENIENT)
-		case isPlacement:
+		case mayBeRestored:
 			leg.conn.CheckLineage(ovgatev1.LineageCheck_LINEAGE_CHECK_STRICT)
 		case !progress.host.IsValid() || progress.host == host || leg.admittedEpoch >= next.Epoch:
 		case leg.isAheadOf(host):
@@ -64,6 +67,45 @@ func (r *route) checkLineages(next model.Location, now time.Duration) {
 			leg.conn.CheckLineage(ovgatev1.LineageCheck_LINEAGE_CHECK_LENIENT)
 		}
 	}
+}
+
+// recordSuspension precedes the change of r.location to next. A pause on the guest's own host is all that an agent sees of loadvm.
+func (r *route) recordSuspension(next model.Location) {
+	isSameRun := next.Host == r.location.Host && next.Generation == r.location.Generation
+	if isSameRun && next.Epoch == r.location.Epoch {
+		return // The pause has ended.
+	}
+	isSuspension := isSameRun && next.State == model.StatePaused && r.location.GetOwner() == next.Host.Name
+	for _, leg := range r.legs {
+		if isSuspension && leg.isRelaying() && leg.admittedEpoch < next.Epoch && leg.lastProgress.epoch < next.Epoch {
+			leg.setSuspendedEpoch(next.Epoch)
+		} else if leg.suspendedEpoch != 0 {
+			leg.setSuspendedEpoch(0)
+		}
+	}
+}
+
+func (leg *guestLeg) setSuspendedEpoch(epoch model.Epoch) {
+	if leg.suspendedEpoch = epoch; leg.conn != nil {
+		leg.conn.SetRestoreProbe(epoch != 0)
+	}
+}
+
+// passesRestoreCheck takes each segment while suspendedEpoch is set. The agent has read one with that
+// epoch after all those with earlier epochs, however late the network delivers it.
+func (leg *guestLeg) passesRestoreCheck(run guestRun, inner *packet.Packet) bool {
+	isAtLocation, evidence := run.host == leg.route.location.Host.Endpoint, tcp.RestoreUnprovable
+	switch {
+	case run.epoch < leg.suspendedEpoch && leg.route.isPaused():
+		// After the probe, such a segment could be newer than the answer, from a fast path that lacks the epoch.
+		evidence = tcp.RestoreUndecided
+	case isAtLocation && run.epoch == leg.suspendedEpoch && leg.isRelaying() && !leg.isSuspended:
+		evidence = leg.conn.InspectResumedSegment(inner.Data, leg.loop.now)
+	}
+	if evidence != tcp.RestoreUndecided {
+		leg.setSuspendedEpoch(0)
+	}
+	return evidence != tcp.RestoreProven
 }
 
 // recordDeparture precedes the change of r.location to next.
@@ -113,10 +155,10 @@ func (leg *guestLeg) isAheadOf(host netip.AddrPort) bool {
 }
 
 // admitSegment reports whether the connection may take inner, a segment of run, and updates lastProgress.
-// It is needed only if run differs from that, or during a check of the lineage.
+// It is needed only if run differs from that, after a suspension, or during a check of the lineage.
 func (leg *guestLeg) admitSegment(run guestRun, inner *packet.Packet) bool {
 	progress, segment := leg.lastProgress, inner.TCP
-	isAtLocation := run.host == leg.route.location.Host.Endpoint
+	isAtLocation, precedesLocation := run.host == leg.route.location.Host.Endpoint, run.epoch < leg.route.location.Epoch
 	if isAtLocation && run.epoch == 0 {
 		run.epoch = leg.route.location.Epoch // An agent sends a guest's queued packets before it has the epoch.
 	}
@@ -127,7 +169,14 @@ func (leg *guestLeg) admitSegment(run guestRun, inner *packet.Packet) bool {
 		return false
 	case leg.conn.IsCheckingLineage() && (!isAtLocation || run.epoch < progress.epoch):
 		return false
+	case leg.conn.IsCheckingLineage() && precedesLocation && run.epoch < leg.route.location.RestoredEpoch:
+		return false // The previous process has sent it.
+	case leg.conn.IsCheckingLineage() && precedesLocation && leg.conn.IsSegmentOutdated(inner.Data, leg.loop.now):
+		return false // It may have left the guest long before the check. An earlier copy is still behind once its agent has the epoch.
 	case !isAtLocation && !mayBeReordered && leg.conn.IsSegmentOutdated(inner.Data, leg.loop.now):
+		return false
+	case leg.suspendedEpoch != 0 && !leg.passesRestoreCheck(run, inner):
+		leg.failRolledBackSession()
 		return false
 	}
 	leg.admittedEpoch = max(leg.admittedEpoch, run.epoch)

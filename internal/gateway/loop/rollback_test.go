@@ -2,6 +2,7 @@ package loop
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"testing"
@@ -208,14 +209,9 @@ func TestUnannouncedMoveEndsOnlyASessionWhoseGuestIsBehind(t *testing.T) {
 				if test.isOnSource {
 					location.Host = guest.source
 				}
-				guest.now, guest.config.HostTimeout = guest.now+minRestoreDuration, time.Hour
+				guest.now += minRestoreDuration
 				guest.moveRoute(guest.leg.route, location)
-				// A lenient check decides after some probes.
-				for range 5 {
-					guest.now += time.Second
-					guest.stack.RunTimers()
-					guest.leg.conn.Transmit(tcp.Allowance{DataSize: 100})
-				}
+				guest.runLineageProbes()
 				if location.Host != guest.destination && guest.sendAck(guest.destination, 1001, len("upload")) {
 					t.Error("the previous copy has answered the check")
 				}
@@ -270,5 +266,141 @@ func TestPlacementOfARunningGuestToleratesALateAck(t *testing.T) {
 	guest.sendAck(guest.destination, 1001, 0)
 	if guest.sendAck(guest.destination, 1002, len("upload")); !guest.leg.isRelaying() || guest.leg.conn.IsCheckingLineage() {
 		t.Error("the session has ended or still waits, expected it to continue")
+	}
+}
+
+func TestNewProcessEndsOnlyASessionWhoseGuestIsBehind(t *testing.T) {
+	for _, receivedSize := range []int{0, len("upload")} {
+		guest := startAdvancedGuest(t)
+		guest.now += minRestoreDuration
+		location := model.Location{VM: fuzzHeader.VM, Epoch: 1002, State: model.StateRunning, Host: guest.destination, RestoredEpoch: 1002}
+		guest.moveRoute(guest.leg.route, location)
+		if guest.sendAck(guest.destination, 1001, len("upload")) {
+			t.Error("a late ACK of the previous process has answered the check")
+		}
+		guest.sendAck(guest.destination, location.Epoch, receivedSize)
+		if isExpected := receivedSize != 0; guest.leg.isRelaying() != isExpected {
+			t.Fatalf("after %d bytes, isRelaying is %t, expected %t", receivedSize, !isExpected, isExpected)
+		}
+		if location.Epoch++; guest.leg.isRelaying() {
+			if guest.moveRoute(guest.leg.route, location); guest.leg.conn.IsCheckingLineage() {
+				t.Error("a later location of the same process has begun another check")
+			}
+		}
+	}
+}
+
+// runLineageProbes sends more probes than a lenient check needs for its decision.
+func (guest migratingGuest) runLineageProbes() {
+	guest.config.HostTimeout = time.Hour
+	for range 5 {
+		guest.now += time.Second
+		guest.stack.RunTimers()
+		guest.leg.conn.Transmit(tcp.Allowance{DataSize: 100})
+	}
+}
+
+func TestAckFromBeforeTheLocationFailsNoCheck(t *testing.T) {
+	for _, lateEpoch := range []model.Epoch{0, 1001} {
+		for _, receivedSize := range []int{0, len("upload")} {
+			guest := startAdvancedGuest(t)
+			guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Generation: 1, Epoch: 1002, State: model.StateRunning, Host: guest.destination})
+			guest.runLineageProbes()
+			if guest.sendAck(guest.destination, lateEpoch, 0); !guest.leg.isRelaying() {
+				t.Fatalf("a late ACK with epoch %d has ended the session", lateEpoch)
+			}
+			guest.sendAck(guest.destination, 1002, receivedSize)
+			if isExpected := receivedSize != 0; guest.leg.isRelaying() != isExpected {
+				t.Errorf("after %d bytes, isRelaying is %t, expected %t", receivedSize, !isExpected, isExpected)
+			}
+		}
+	}
+}
+
+// sendProbeAnswer sends an ACK with a D-SACK block of one byte.
+func (guest migratingGuest) sendProbeAnswer(epoch model.Epoch, receivedSize int) {
+	first := guest.peer.firstSequence
+	datagram := encodeGuestDatagram(guest.leg.connection.GatewayPort, header.TCPFlagAck, 1, first+uint32(receivedSize))
+	datagram = binary.BigEndian.AppendUint64(append(datagram, header.TCPOptionNOP, header.TCPOptionNOP, header.TCPOptionSACK, 10), uint64(first-2)<<32|uint64(first-1))
+	inner := header.IPv4(datagram[tunnel.HeaderSize:])
+	inner.SetTotalLength(uint16(len(inner)))
+	inner.SetChecksum(0)
+	inner.SetChecksum(^inner.CalculateChecksum())
+	segment := header.TCP(inner.Payload())
+	segment.SetDataOffset(uint8(len(segment)))
+	segment.SetChecksum(0)
+	segment.SetChecksum(^segment.CalculateChecksum(header.PseudoHeaderChecksum(header.TCPProtocolNumber, inner.SourceAddress(), inner.DestinationAddress(), uint16(len(segment)))))
+	guest.sendDatagram(guest.source, epoch, datagram)
+}
+
+func TestOnlyAnAnswerFromAfterASuspensionShowsARestore(t *testing.T) {
+	const size = len("upload")
+	type step = func(migratingGuest)
+	announce := func(epoch model.Epoch, state model.State) step {
+		return func(guest migratingGuest) {
+			guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Epoch: epoch, State: state, Host: guest.source, Source: guest.source.Name})
+		}
+	}
+	answer := func(epoch model.Epoch, receivedSize int) step {
+		return func(guest migratingGuest) { guest.sendProbeAnswer(epoch, receivedSize) }
+	}
+	pause, resume := announce(2, model.StatePaused), announce(2, model.StateRunning)
+	for name, test := range map[string]struct {
+		steps          []step
+		isExpectedOpen bool
+	}{
+		"earlier copy":                      {[]step{answer(1, size), pause, resume, answer(2, 0)}, false},
+		"progress in transit at the pause":  {[]step{pause, answer(1, size), resume, answer(2, 0)}, false},
+		"true successor":                    {[]step{answer(1, size), pause, resume, answer(2, size), answer(2, 0)}, true},
+		"late answer from before the pause": {[]step{answer(1, size), pause, answer(1, 0), resume, answer(1, 0)}, true},
+		"progress before the location":      {[]step{answer(2, size), pause, resume, answer(2, 0)}, true},
+		"progress with the former epoch":    {[]step{pause, resume, answer(1, size), answer(2, 0)}, true},
+		"progress with a later epoch":       {[]step{pause, resume, answer(3, size), answer(2, 0)}, true},
+		"later location":                    {[]step{answer(1, size), pause, announce(3, model.StateRunning), answer(2, 0)}, true},
+		"no pause":                          {[]step{answer(1, size), resume, answer(2, 0)}, true},
+	} {
+		guest := startMigratingGuest(t)
+		guest.leg.Write([]byte("up"))
+		guest.answerPackets()
+		guest.leg.Write([]byte("load"))
+		guest.leg.conn.Transmit(tcp.Allowance{DataSize: 100})
+		for _, run := range test.steps {
+			run(guest)
+		}
+		if guest.leg.isRelaying() != test.isExpectedOpen {
+			t.Errorf("%s: isRelaying is %t, expected %t", name, !test.isExpectedOpen, test.isExpectedOpen)
+		}
+	}
+}
+
+func TestLineageProbeHasNoReplayMark(t *testing.T) {
+	guest := startMigratingGuest(t)
+	guest.leg.isProtected, guest.leg.holding = true, &holding{}
+	t.Cleanup(func() { guest.leg.holding = nil })
+	countPackets := func() (markedCount, unmarkedCount int) {
+		guest.flushTunnel()
+		guest.receiveDatagrams(func(_ netip.AddrPort, datagram []byte) {
+			var outer tunnel.Header
+			if _, err := tunnel.Parse(datagram, &outer); err == nil && outer.Mark != 0 {
+				markedCount++
+			} else if err == nil {
+				unmarkedCount++
+			}
+		})
+		return markedCount, unmarkedCount
+	}
+	guest.leg.Write([]byte("upload"))
+	guest.answerPackets()
+	guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Generation: 1, Epoch: 2, State: model.StateRunning, Host: guest.source})
+	guest.runLineageProbes()
+	// The last two attempts have a far probe too.
+	if markedCount, unmarkedCount := countPackets(); markedCount != 0 || unmarkedCount != 7 {
+		t.Errorf("during the check, markedCount is %d and unmarkedCount %d, expected 0 and 7", markedCount, unmarkedCount)
+	}
+	guest.sendDatagram(guest.source, 2, encodeGuestDatagram(guest.leg.connection.GatewayPort, header.TCPFlagAck, 1, guest.peer.firstSequence+uint32(len("upload"))))
+	guest.leg.Write([]byte("more"))
+	guest.leg.conn.Transmit(tcp.Allowance{DataSize: 100})
+	if markedCount, unmarkedCount := countPackets(); markedCount == 0 || unmarkedCount != 0 {
+		t.Errorf("after the check, markedCount is %d and unmarkedCount %d, expected only marked packets", markedCount, unmarkedCount)
 	}
 }

@@ -15,6 +15,8 @@ import (
 // So a checked connection sends nothing but unacceptable probes until the guest has shown them (journal/guest-lineage.md).
 
 const (
+	// probeDistance separates a probe's byte from SND.UNA.
+	probeDistance = 2
 	// farProbeAttempt is the first attempt with a second probe, for a guest whose numbers are behind in both directions.
 	farProbeAttempt = 3
 	// farProbeDistance puts the numbers of that probe outside every window.
@@ -46,6 +48,8 @@ type lineage struct {
 	isRolledBack                  bool
 	isProbeDue                    bool
 	attemptCount                  uint8
+	// isWindowUnshrunk is set while this Conn has sent every window of the connection, and none was zero or has lowered the edge.
+	isWindowUnshrunk, isRestoreProbeDue bool
 	// probeAt is the time of the check's next attempt. It is 0 while the owner has paused the connection.
 	probeAt time.Duration
 }
@@ -77,6 +81,22 @@ func (c *Conn) recordLineage(in *incoming, now time.Duration) {
 	}
 	if l.provenEcho == 0 || isEchoOlder(l.provenEcho, echo, current) {
 		l.provenEcho = echo
+	}
+}
+
+// mayLackSampleEcho reports whether the guest's input may have a hole, while it has not echoed expectedEcho. It then takes the
+// number of an ACK at SND.NXT, but not its timestamp (RFC 7323, section 4.3), and passesSampleCheck would wait for it forever.
+func (c *Conn) mayLackSampleEcho(now time.Duration) bool {
+	s, l := &c.send, &c.lineage
+	return len(s.flights) > 0 && (s.probeCount > 0 || s.backoff > 0) && !c.isHoldingAck() &&
+		isEchoOlder(l.provenEcho, l.expectedEcho, c.timestamps.read(now))
+}
+
+// flushEchoAck precedes a due ACK with one at SND.UNA, whose timestamp such a guest takes.
+func (c *Conn) flushEchoAck(now time.Duration) {
+	if c.receive.isAckDue && c.mayLackSampleEcho(now) {
+		c.emitSegment(segment{sequence: c.send.unacknowledged, flags: header.TCPFlagAck}, now)
+		c.receive.isAckDue = true // A guest without a hole finds that segment unacceptable.
 	}
 }
 
@@ -200,15 +220,20 @@ func (c *Conn) runLineageTimer(now time.Duration) {
 	}
 }
 
-// flushLineageProbe sends a byte that ends before SND.UNA, so that the guest answers it without taking its timestamp or its ACK.
+// emitLineageProbe sends a byte that ends before SND.UNA, so that the guest answers it without taking its timestamp or its ACK.
+func (c *Conn) emitLineageProbe(now time.Duration) repairAck {
+	fields := repairAck{acknowledgment: c.receive.next, window: c.receive.getWindow()}
+	c.emitSegment(segment{sequence: c.avoidCookie(c.send.unacknowledged-probeDistance, fields.acknowledgment), flags: header.TCPFlagAck, payloadSize: 1, repair: &fields}, now)
+	return fields
+}
+
 func (c *Conn) flushLineageProbe(allowance Allowance, now time.Duration, status *Status) {
 	l := &c.lineage
 	if !l.isProbeDue || allowance.DataSize == 0 {
 		status.HasBacklog = l.isProbeDue
 		return
 	}
-	fields := repairAck{acknowledgment: c.receive.next, window: c.receive.getWindow()}
-	c.emitSegment(segment{sequence: c.avoidCookie(c.send.unacknowledged-2, fields.acknowledgment), flags: header.TCPFlagAck, payloadSize: 1, repair: &fields}, now)
+	fields := c.emitLineageProbe(now)
 	if l.attemptCount >= farProbeAttempt {
 		// Linux ignores a byte that is new to it and acknowledges unsent data. A firewall's RST for this probe is out of sequence.
 		fields.acknowledgment -= farProbeDistance
