@@ -117,6 +117,7 @@ func (app *application) runConnect(ctx context.Context, target client.Target, ha
 		// A signal to the job also ends the producer of stdin, whose EOF must not reach the guest. A handler
 		// could run too late for that, so the guest's reset waits for the gateway's --reattach-timeout.
 		removeSignalHandlers(syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
+		local.DelayEOF(signalHandlerDelay)
 	} else {
 		for _, number := range []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP} {
 			if !signal.Ignored(number) {

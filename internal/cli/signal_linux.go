@@ -12,6 +12,9 @@ import (
 // kernelSignalSetSize is the size of the kernel's sigset_t in bytes.
 const kernelSignalSetSize = 8
 
+// signalHandlerDelay is 0, because no handler runs after removeSignalHandlers.
+const signalHandlerDelay = 0
+
 // removeSignalHandlers lets the kernel end the process at each of signals that is not ignored. The Go
 // runtime's handler, which signal.Reset keeps, ends it too, but other threads continue until then.
 func removeSignalHandlers(signals ...syscall.Signal) {

@@ -11,3 +11,7 @@
 **Cost.** A `ProxyCommand` without `--ssh-host` may end its session with a reset after ssh has finished.
 
 **Test.** `scenarios.TestSignalToAJobResetsItsUpload`.
+
+**macOS and Windows** keep the runtime's handler, which ends the process while other threads continue. There `connect` relays the EOF of a pipe or a socket 100 ms late. For a measurement, the code of those systems was built for Linux, on three cores of a busy machine. The test above, with 15 signals in each run, failed in 7 of 8 runs without the delay, and in none of 8 with it. `relay.TestOnlyTheEOFOfStdinIsDelayed` checks the delay.
+
+That narrows the race and does not end it, and each such upload takes 100 ms longer. No check can replace the delay: until the handler has run, nothing in the process shows the signal.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/ovgate/ovgate/client"
@@ -26,6 +27,7 @@ const (
 type Forwarder struct {
 	OpenSession func(context.Context) (*client.Conn, error)
 	// ClientTimeout is the time without progress after which the bytes before a local reset are discarded.
+	// It also limits holdSocket.
 	ClientTimeout time.Duration
 	ReportError   func(error)
 	// Slots are shared by all Forwarders of the process.
@@ -105,5 +107,16 @@ func (forwarder *Forwarder) forwardConnection(ctx context.Context, socket *net.T
 		resetIfAcknowledged(local.raw)
 		return cmp.Or(ctx.Err(), err)
 	}
+	holdSocket(ctx, local.raw, forwarder.ClientTimeout)
 	return nil
+}
+
+// holdSocket delays the close of a socket that has sent its FIN until the peer has acknowledged all output, for at
+// most timeout, because a kernel may discard the queue of a closed socket. On Linux, CloseWrite has already waited.
+func holdSocket(ctx context.Context, raw syscall.RawConn, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for interval := time.Millisecond; hasPendingOutput(raw) && wait.Sleep(ctx, interval); {
+		interval = min(2*interval, resetPollInterval)
+	}
 }

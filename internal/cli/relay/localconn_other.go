@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// Only Linux's TCP state is read. Elsewhere a socket's errors tell a FIN from a reset, and the kernel
-// delivers the output of a closed socket for as long as its timers allow.
+// Outside Linux, a socket's errors tell a FIN from a reset. Except during holdSocket, the kernel
+// delivers the last output for as long as its timers for a closed socket allow.
 const canFindFin = false
 
 func hasReceivedFin(syscall.RawConn) bool           { return false }

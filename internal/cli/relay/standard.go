@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -49,6 +50,24 @@ func (standard *Standard) Dial(ctx context.Context, dialer *client.Client, targe
 	}
 	standard.local.reader = &sentPrefixReader{Reader: standard.local.reader, prefix: sent}
 	return conn, nil
+}
+
+// DelayEOF makes the end of stdin reach the guest delay later. It must precede Relay.
+func (standard *Standard) DelayEOF(delay time.Duration) {
+	standard.local.reader = delayedEOFReader{standard.local.reader, delay}
+}
+
+type delayedEOFReader struct {
+	io.Reader
+	delay time.Duration
+}
+
+func (reader delayedEOFReader) Read(buffer []byte) (int, error) {
+	count, err := reader.Reader.Read(buffer)
+	if errors.Is(err, io.EOF) {
+		time.Sleep(reader.delay)
+	}
+	return count, err
 }
 
 // Relay copies both streams of the session that Dial returned, and ends it. It returns nil only if the guest
