@@ -131,8 +131,9 @@ func (f *Follower) connectDevicesLocked(held *deviceList) error {
 		return nil
 	}
 	f.isLinkIncomplete = true
-	f.devices.Store(&deviceList{})
-	if err := f.link.Connect(held.listInterfaces()); err != nil {
+	previous := f.devices.Swap(&deviceList{})
+	err := f.link.Connect(held.listInterfaces())
+	if f.discardQueuedFrames(previous); err != nil {
 		return err
 	}
 	f.devices.Store(held)
@@ -144,6 +145,19 @@ func (f *Follower) connectDevicesLocked(held *deviceList) error {
 	f.isLinkIncomplete = false
 	f.set.Logger.Info("the guest's interfaces have changed", "vm", f.ID, "tap_device_count", len(held.devices))
 	return nil
+}
+
+// discardQueuedFrames keeps the unread frames of each device of list that the process has closed from the next holder of its descriptor.
+// The agent must no longer write to those devices.
+func (f *Follower) discardQueuedFrames(list *deviceList) {
+	for _, device := range list.devices {
+		if device.isHeld(true) {
+			continue
+		}
+		if err := device.DiscardQueuedFrames(); err != nil {
+			f.set.Logger.Warn("a TAP device may still have frames for its previous guest; delete it", "vm", f.ID, "error", err)
+		}
+	}
 }
 
 // repairDropChains also serves the devices that no command or hook has seen. It only logs
