@@ -231,6 +231,9 @@ func (set *Set) RemoveFollower(f *Follower) error {
 func (set *Set) removeFollower(f *Follower) error {
 	hasExited := f.process.HasExited()
 	err := f.release()
+	if hasExited {
+		f.discardQueuedFrames(f.devices.Load())
+	}
 	switch record := f.GetRecord(); {
 	case record.Domain != nil:
 	case hasExited:
