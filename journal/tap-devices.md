@@ -89,7 +89,7 @@ A hot-plugged interface is still open. A rule in the `bridge` family would cover
 
 ## What remains
 
-- A descriptor that the orchestrator passes to the next VM still delivers a frozen write, also on a transient device. The queue belongs to the descriptor, so only its holder can empty it.
+- A descriptor that the orchestrator passes to the next VM still delivers a frozen write, also on a transient device. The agent now [empties its queue](bugs/passed-descriptor-keeps-frames.md), but the next VM may read first.
 - libvirt has no hook for a hot-plugged interface, which has no chain until the agent sees it.
 - A guest that keeps its persistent device through the upgrade has lost the repairs for a reuse of that device. The check of QEMU's descriptors before each write remains.
 - A flush of the ruleset while the agent is down uncovers a guest that has arrived since. The hook could add `tc` filters too, which a flush leaves. But at the agent's priority it would race with a running agent and could cut off its sessions, and at another one no process would remove a range that has ended. That was not built.
