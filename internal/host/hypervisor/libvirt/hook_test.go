@@ -1,6 +1,7 @@
 package libvirt
 
 import (
+	"bytes"
 	"net/netip"
 	"os/exec"
 	"regexp"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -62,9 +64,42 @@ func TestHookCoversTheGatewaysInTheOffer(t *testing.T) {
 	for _, family := range []string{"netdev", "bridge", "ip"} {
 		ruleset, err := exec.CommandContext(t.Context(), nft, "list", "ruleset", family).Output()
 		requireSuccess(t, err)
-		rules := regexp.MustCompile(`daddr \S+ drop`).FindAllString(string(ruleset), -1)
+		rules := regexp.MustCompile(`daddr [0-9./]+ drop`).FindAllString(string(ruleset), -1)
 		if !slices.Equal(rules, expected) {
 			t.Errorf("the rules of family %s are %q, expected %q", family, rules, expected)
 		}
+	}
+}
+
+// The hook knows only the current range, and the guest has an ARP entry for its gateway's address.
+func TestDomainWithoutAnOfferFloodsNoSegmentForAFormerRange(t *testing.T) {
+	if !testenv.EnterNetworkNamespace(t) {
+		return
+	}
+	domain := startBridgedDomain(t)
+	domain.nextHopMAC = tap.RedirectMAC
+	requireNoFlood := func() {
+		t.Helper()
+		if domain.isDelivered(formerIngressAddress, int(domain.neighbor.Fd())) {
+			t.Fatal("the neighbor got a segment for the former range")
+		}
+	}
+	requireNoFlood()
+
+	// An agent that knows every gateway deletes all other rules for addresses.
+	deviceIndex, err := redirect.FindDevice("vnet0")
+	requireSuccess(t, err)
+	guest := redirect.Interface{DeviceIndex: deviceIndex}
+	ranges := redirect.Ranges{Prefixes: []netip.Prefix{netip.MustParsePrefix("198.18.0.0/24")}, IsComplete: true}
+	requireSuccess(t, guest.AddDropChain(ranges))
+	requireNoFlood()
+
+	link, err := redirect.Open([]redirect.Interface{guest}, ranges.AddAddresses([]netip.Addr{netip.AddrFrom4(formerIngressAddress)}), redirect.QdiscIngress)
+	requireSuccess(t, err)
+	defer link.Close()
+	segment, frame := domain.sendSegment(tap.RedirectMAC, formerIngressAddress), make([]byte, 2048)
+	// The write of the segment has run the filters.
+	if size, err := unix.Read(int(link.File.Fd()), frame); err != nil || !bytes.HasSuffix(frame[:size], segment) {
+		t.Errorf("the agent's device returned %x and the error %v, expected the segment that a filter selects", frame[:max(size, 0)], err)
 	}
 }

@@ -24,13 +24,18 @@ import (
 
 // docs/known-issues.md has these bugs, so each test expects the wrong result.
 
-var currentIngressAddress = [4]byte{198, 19, 240, 1}
+var (
+	currentIngressAddress, formerIngressAddress = [4]byte{198, 19, 240, 1}, [4]byte{198, 19, 224, 1}
+	defaultRouterMAC                            = [6]byte{0x52, 0x54, 0, 0, 0, 0xfe}
+)
 
 // bridgedDomain has arrived without an offer while no agent runs, and shares a bridge with a neighbor.
 type bridgedDomain struct {
 	t                *testing.T
 	device, neighbor *os.File
 	port             uint16
+	// nextHopMAC is defaultRouterMAC, or tap.RedirectMAC for a guest with an on-link route.
+	nextHopMAC [6]byte
 }
 
 // startBridgedDomain returns once the bridge forwards, and has dropped a segment for currentIngressAddress.
@@ -48,7 +53,7 @@ func startBridgedDomain(t *testing.T) *bridgedDomain {
 		return device
 	}
 	runIP("link add br0 up type bridge")
-	domain := &bridgedDomain{t: t, device: plugDevice("vnet0"), neighbor: plugDevice("neighbor")}
+	domain := &bridgedDomain{t: t, device: plugDevice("vnet0"), neighbor: plugDevice("neighbor"), nextHopMAC: defaultRouterMAC}
 	hook := Hook{IngressRanges: []netip.Prefix{netip.MustParsePrefix("198.19.240.0/20")}, FollowsDomains: true, Record: redirect.NewRangeRecord(t.TempDir())}
 	requireSuccess(t, hook.Run("started", strings.NewReader(
 		`<domain><devices><interface type="bridge"><mac address="52:54:00:00:00:01"/><target dev="vnet0"/></interface></devices></domain>`)))
@@ -61,20 +66,20 @@ func startBridgedDomain(t *testing.T) *bridgedDomain {
 	return domain
 }
 
-func (domain *bridgedDomain) sendSegment(destination [4]byte) []byte {
+func (domain *bridgedDomain) sendSegment(nextHopMAC [6]byte, destination [4]byte) []byte {
 	const virtioHeaderSize = 10
 	domain.port++
 	segment := packet.EmptySegment{Source: [4]byte{10, 0, 0, 5}, Destination: destination, SourcePort: domain.port}.Encode()
-	_, err := domain.device.Write(slices.Concat(make([]byte, virtioHeaderSize), tap.RedirectMAC[:], []byte{0x52, 0x54, 0, 0, 0, 1, 8, 0}, segment[:]))
+	_, err := domain.device.Write(slices.Concat(make([]byte, virtioHeaderSize), nextHopMAC[:], []byte{0x52, 0x54, 0, 0, 0, 1, 8, 0}, segment[:]))
 	requireSuccess(domain.t, err)
 	return segment[:]
 }
 
 // isDelivered reports whether descriptor gets a segment for destination before a later one for an unrelated address.
 func (domain *bridgedDomain) isDelivered(destination [4]byte, descriptor int) (isReceived bool) {
-	segment, frame := domain.sendSegment(destination), make([]byte, 2048)
+	segment, frame := domain.sendSegment(domain.nextHopMAC, destination), make([]byte, 2048)
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
-		marker := domain.sendSegment([4]byte{203, 0, 113, 1})
+		marker := domain.sendSegment(defaultRouterMAC, [4]byte{203, 0, 113, 1})
 		for {
 			if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 10); count <= 0 {
 				break
@@ -104,11 +109,11 @@ func TestKnownBugFlushedRulesetLeaksSegmentsWithoutAnAgent(t *testing.T) {
 	}
 }
 
-func TestKnownBugDomainWithoutAnOfferLeaksSegmentsForAFormerRange(t *testing.T) {
+func TestKnownBugDomainWithoutAnOfferSendsAFormerRangeToItsRouter(t *testing.T) {
 	if !testenv.EnterNetworkNamespace(t) {
 		return
 	}
-	if domain := startBridgedDomain(t); !domain.isDelivered([4]byte{198, 19, 224, 1}, int(domain.neighbor.Fd())) {
+	if domain := startBridgedDomain(t); !domain.isDelivered(formerIngressAddress, int(domain.neighbor.Fd())) {
 		t.Error("the neighbor got no segment for the former range; if the bug is fixed, update the known issues")
 	}
 }
