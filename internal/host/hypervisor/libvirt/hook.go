@@ -64,7 +64,7 @@ func (hook Hook) Run(operation string, input io.Reader) error {
 	for _, described := range interfaces {
 		guest := redirect.Interface{DeviceIndex: int(described.DeviceIndex)}
 		if operation == "started" {
-			err = errors.Join(guest.AddDropChain(ranges), guest.AddFallbackFilters(ranges))
+			err = guest.AddDropChain(ranges)
 		} else if hasOffer && !hook.AcceptsPersistentTAPs {
 			err = guest.CheckTransient()
 		}
