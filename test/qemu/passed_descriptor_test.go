@@ -17,13 +17,13 @@ import (
 	"github.com/ovgate/ovgate/test/harness"
 )
 
-// duplicateDevice returns a non-blocking duplicate of QEMU's TAP descriptor, as an orchestrator that has passed it would keep.
-func (m *machine) duplicateDevice(t *testing.T) int {
-	handle, err := unix.PidfdOpen(m.pid, 0)
+// duplicateDevice returns a non-blocking duplicate of the first TAP descriptor of the process pid.
+func duplicateDevice(t *testing.T, pid int) int {
+	handle, err := unix.PidfdOpen(pid, 0)
 	requireNoError(t, err)
 	defer unix.Close(handle)
 	for number := range 256 {
-		if target, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", m.pid, number)); target == "/dev/net/tun" {
+		if target, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", pid, number)); target == "/dev/net/tun" {
 			descriptor, err := unix.PidfdGetfd(handle, number, 0)
 			requireNoError(t, err)
 			t.Cleanup(func() { unix.Close(descriptor) })
@@ -31,7 +31,7 @@ func (m *machine) duplicateDevice(t *testing.T) int {
 			return descriptor
 		}
 	}
-	t.Fatal("QEMU has no TAP descriptor")
+	t.Fatalf("process %d has no TAP descriptor", pid)
 	return -1
 }
 
@@ -50,6 +50,14 @@ func findAgentFrame(t *testing.T, descriptor int) bool {
 	}
 }
 
+// freezeProcess returns once every thread of the process pid has stopped.
+func freezeProcess(t *testing.T, pid int) {
+	requireNoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	waitForSuccess(t, func() *exec.Cmd {
+		return exec.Command("sh", "-c", `! grep -h '^State' /proc/$0/task/*/status | grep -v stopped`, strconv.Itoa(pid))
+	})
+}
+
 // queueAgentFrame freezes an attached guest's QEMU, and returns a duplicate of its descriptor, whose queue has a frame from the agent.
 func queueAgentFrame(t *testing.T) (*machine, int) {
 	s := startSite(t)
@@ -57,11 +65,8 @@ func queueAgentFrame(t *testing.T) (*machine, int) {
 	guest := h.startMachine(t, false)
 	s.importVM(t, h)
 	requireSuccess(t, h.newAgentCommand(guest.listAttachArguments(s.vmID)...))
-	descriptor := guest.duplicateDevice(t)
-	requireNoError(t, syscall.Kill(guest.pid, syscall.SIGSTOP))
-	waitForSuccess(t, func() *exec.Cmd {
-		return exec.Command("sh", "-c", `! grep -h '^State' /proc/$0/task/*/status | grep -v stopped`, fmt.Sprint(guest.pid))
-	})
+	descriptor := duplicateDevice(t, guest.pid)
+	freezeProcess(t, guest.pid)
 	countAgentFrames := func() int {
 		count, err := strconv.Atoi(strings.TrimSpace(s.runScript(t, h.namespace, `awk '$1 == "ovgate0:" { print $3 }' /proc/net/dev`)))
 		requireNoError(t, err)
@@ -104,4 +109,33 @@ func TestKnownBugKeptDescriptorHasFramesWhileTheAgentIsDown(t *testing.T) {
 	if !findAgentFrame(t, descriptor) {
 		t.Error("the descriptor has no frame for the previous guest; if the bug is fixed, update the known issues")
 	}
+}
+
+// docs/known-issues.md has this bug. The guest's file is like one of 19bcf43, and the test makes
+// the write of an agent that is frozen after its check of the device.
+func TestKnownBugFrozenWriteReachesTheNextVMOfAnOldPersistentDevice(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	h := s.hosts[0]
+	s.runScript(t, h.namespace, `ip tuntap add vnet1 mode tap`)
+	guest := h.startMachine(t, false)
+	s.importVM(t, h)
+	h.restartAgent(t, "--accept-persistent-taps")
+	requireSuccess(t, h.newAgentCommand(guest.listAttachArguments(s.vmID)...))
+	h.restartAgent(t)
+	requireSuccess(t, h.newAgentCommand(guest.listAttachArguments(s.vmID)...))
+	freezeProcess(t, h.agentPID)
+	defer killProcess(t, h.agentPID)
+	agentDescriptor := duplicateDevice(t, h.agentPID)
+	killProcess(t, guest.pid)
+	successor := int(h.openDevice(t, guest.tap).Fd())
+	requireNoError(t, unix.SetNonblock(successor, true))
+	frame := append(make([]byte, virtioHeaderSize), tap.NewARPRequest([4]byte{198, 19, 240, 1}, [4]byte{10, 1, 0, 5})...)
+	// The device sends only once the kernel has processed its carrier event.
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if _, err := unix.Write(agentDescriptor, frame); err != nil || !findAgentFrame(t, successor) {
+			return errors.Join(err, errors.New("the next VM got no frame; if the bug is fixed, update the known issues"))
+		}
+		return nil
+	})
 }
