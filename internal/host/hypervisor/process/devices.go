@@ -85,17 +85,3 @@ func (descriptor TAPDescriptor) HasOtherDevice() bool {
 	name, err := descriptor.readDeviceName()
 	return err == nil && name != descriptor.DeviceName
 }
-
-// MakeTransient lets the descriptor's device end with its last descriptor. It needs CAP_SYS_PTRACE.
-func (descriptor TAPDescriptor) MakeTransient() error {
-	raw, err := descriptor.process.file.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var duplicate int
-	if controlErr := raw.Control(func(handle uintptr) { duplicate, err = unix.PidfdGetfd(int(handle), descriptor.number, 0) }); controlErr != nil || err != nil {
-		return errors.Join(controlErr, err)
-	}
-	defer unix.Close(duplicate)
-	return unix.IoctlSetInt(duplicate, unix.TUNSETPERSIST, 0)
-}

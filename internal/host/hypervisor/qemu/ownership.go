@@ -119,10 +119,6 @@ func (set *Set) findHeldDevices(record *ovgatev1.QEMURecord, running *process.Pr
 	}
 	for _, candidate := range candidates {
 		if device, isHeld := heldByIndex[candidate.DeviceIndex]; isHeld && set.checkDevice(record, candidate) == nil {
-			if !set.AcceptsPersistentTAPs && candidate.CheckTransient() != nil {
-				// A failure leaves the device as the previous agent had it.
-				_ = device.descriptor.MakeTransient()
-			}
 			device.Interface = candidate
 			list.devices = append(list.devices, device)
 		}
