@@ -159,12 +159,7 @@ func (c *Conn) flushAck(now time.Duration) {
 	r := &c.receive
 	if r.isAckDue || r.isSACKDue {
 		var options [4 + 8*maxSACKBlockCount]byte
-		outgoing := segment{sequence: c.checkSocket(c.send.getAcceptableSequence(), now), flags: header.TCPFlagAck, options: c.appendSACKOption(options[:0])}
-		if end := outgoing.sequence; !c.send.isUnconfirmed && !c.send.hasSentFin {
-			outgoing.sequence = c.avoidCookie(end, c.receive.next)
-			outgoing.payloadSize = int(outgoing.sequence.Size(end))
-		}
-		c.emitSegment(outgoing, now)
+		c.emitSegment(segment{sequence: c.checkSocket(c.send.getAcceptableSequence(), now), flags: header.TCPFlagAck, options: c.appendSACKOption(options[:0])}, now)
 		r.isSACKDue = false
 		c.sendConfirmationProbe(now)
 		c.acknowledgeOtherSynAcks(now)

@@ -368,7 +368,7 @@ func (c *Conn) emitRange(start, end seqnum.Value, now time.Duration) (count uint
 		end--
 	}
 	if start == end {
-		return c.emitData(c.avoidCookie(c.checkSocket(start, now), c.receive.next), end, lastFlags, now)
+		return c.emitData(c.checkSocket(start, now), end, lastFlags, now)
 	}
 	return c.emitDataAroundCookie(start, end, lastFlags, now)
 }
