@@ -18,7 +18,7 @@ const (
 	halfClosedSweepCount = 30
 	// maxEncodedAbortCount bounds one gateway's records in a handoff. Only the newest ones matter: a
 	// gateway that opens connections hears this host, and gets a lost RST at its next retransmission.
-	maxEncodedAbortCount = 1<<15 - 64
+	maxEncodedAbortCount = 2048
 )
 
 // abortRecord outlasts the entry of its connection. duplicates.go has the states other than stateAborted.
