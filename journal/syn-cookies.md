@@ -80,7 +80,18 @@ The usual order, gateways before hosts, has the smaller gap.
 
 A listener without state cannot tell an ACK from its duplicate. If the agent lacks the record, a network that repeats both the handshake's ACK and the request repeats the request. No choice of numbers helps: the guest's state is the same as before the first copies, which had to be accepted. The agent cannot drop each connection that begins without a SYN either, since that is how it relearns one.
 
-On Linux 6.1, a bare ACK or FIN can match anywhere in the stream, and open a socket after an abort that no agent has read. That socket begins at SND.NXT, so it gets only later bytes. This one is a choice and no proof: Linux would also accept each such ACK in a segment of old bytes. It answers that segment, which adds a packet to each echo, and other systems may ignore its acknowledgment. It was not tried.
+On Linux 6.1, a bare ACK or FIN can match anywhere in the stream, and open a socket after an abort that no agent has read. That socket begins at SND.NXT, so it gets only later bytes. This one is a choice and no proof: Linux would also accept each such ACK in a segment of old bytes.
+
+b2fab005 tried that for ACKs and FINs, and the next commit reverts it. No bare segment matched in the scripted echo any more. But for 20 echoes of 20 bytes, 300 ms apart, a Linux guest sent 59 packets instead of 20, in both of two runs. And with a gVisor guest, `tcp.TestHalfClosedGuestReadsLateDataOnce` made no progress for 3 minutes. The exchange that precedes a late FIN would serve both kinds of guest, but costs a round trip for each such ACK, and the socket can still end within it. `tcp.TestKnownBugBareAckAndFinMatchACookie` shows the numbers. It does not run that kernel.
+
+A handoff has only the newest 2,048 records of each gateway. 968bfcc2 raised that to 32,704, which delivered no duplicate in `datapath.TestKnownBugHandoffOmitsOldRecords`, and the next commit reverts it. The table has three runs for a guest with 30,000 ended connections from each of four gateways, which is 800 connections a second. Both steps are part of the guest's pause.
+
+| Limit | Size | Encoding | Decoding |
+| --- | --- | --- | --- |
+| 2,048 | 147 kB | 4.0, 4.6, 4.8 ms | 1.4, 2.5, 2.1 ms |
+| 32,704 | 2.16 MB | 33, 24, 27 ms | 41, 51, 53 ms |
+
+So every migration of a busy guest would pause about 70 ms longer, for a fault that needs SYN cookies and two late duplicates. libvirt's handoff would not gain at all, since its burst of datagrams holds 5,120 records, and neither would an agent that has lost its file.
 
 ## Tests
 

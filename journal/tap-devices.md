@@ -91,6 +91,6 @@ A hot-plugged interface is still open. A rule in the `bridge` family would cover
 
 - A descriptor that the orchestrator passes to the next VM still delivers a frozen write, also on a transient device. The agent now [empties its queue](bugs/passed-descriptor-keeps-frames.md), but the next VM may read first.
 - libvirt has no hook for a hot-plugged interface, which has no chain until the agent sees it.
-- A guest that keeps its persistent device through the upgrade has lost the repairs for a reuse of that device. The check of QEMU's descriptors before each write remains.
-- A flush of the ruleset while the agent is down uncovers a guest that has arrived since. The hook could add `tc` filters too, which a flush leaves. But at the agent's priority it would race with a running agent and could cut off its sessions, and at another one no process would remove a range that has ended. That was not built.
+- A guest that keeps its persistent device through the upgrade has lost the repairs for a reuse of that device. The check of QEMU's descriptors before each write remains. [Making that device transient](bugs/old-persistent-device-gets-a-frozen-write.md) was tried and reverted.
+- A flush of the ruleset while the agent is down uncovers a guest that has arrived since. [`tc` filters in the hook](bugs/flush-uncovers-an-arrived-domain.md), which a flush leaves, were tried and reverted.
 - The hook takes its addresses from `host.yaml`, the agent's record and the domain's offer. For an address that all three lack, the host has no source while its agent is down, and a default route's packets for it look like any others. Those of an on-link route [are dropped by their MAC address](bugs/former-range-floods-without-an-offer.md).
