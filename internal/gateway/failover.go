@@ -37,7 +37,7 @@ const (
 	commitTimeout = model.FailoverTimeout
 	// maxVerdictAge bounds the time from the holder's verdict to step 3. An agent keeps its record for longer if the VM
 	// is paused or the host is cut off, but the gate knows a revocation that the holder lacked only for revocationRetention.
-	maxVerdictAge = 45 * time.Second
+	maxVerdictAge = revocationRetention - 15*time.Second
 )
 
 var (

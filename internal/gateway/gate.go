@@ -25,7 +25,7 @@ const (
 	// So one tenant gets 31/32 of the capacity, the next 31/32 of the rest, and many small ones all of it.
 	tenantShareFactor = 31
 	// revocationRetention outlasts every ticket without conditions that a broker has issued before a token's deletion, and a failover.
-	revocationRetention = 7 * time.Minute
+	revocationRetention = time.Minute
 )
 
 // The refusals of a gate.
