@@ -180,8 +180,8 @@ func (server *Server) collectSessions(ctx context.Context, filter *ovgatev1.List
 		nextPageToken string
 	)
 	arrivalCounts := map[model.IncarnationID]uint64{}
-	matches, startTime := selectGateways(filter.Gateway), time.Now()
-	for round, isComplete := 0, false; !isComplete && time.Since(startTime) < gatewayCallTimeout; round++ {
+	matches := selectGateways(filter.Gateway)
+	for round, isComplete := 0, false; round < maxListingRoundCount && !isComplete; round++ {
 		isComplete = true
 		failed = append(failed, server.callGateways(ctx, func(registration *ovgatev1.Registration) bool {
 			return matches(registration) && (round == 0 || (registration.AdoptsSessions && !slices.Contains(failed, registration.Name)))
