@@ -50,9 +50,6 @@ func (server *Server) ConfirmRestore(ctx context.Context, request *ovgatev1.Conf
 			return nil, err
 		}
 		response.Confirmed = transaction.IsFenced()
-		if response.Confirmed {
-			transaction.DeleteOtherOperatorTokens(getCaller(ctx).Name)
-		}
 		transaction.ConfirmRestore(time.Now())
 		if request.EndsPortQuarantine {
 			transaction.EndPortQuarantine()

@@ -190,12 +190,3 @@ func (state *State) DescribeAdmissions(changes []Change) []feed.Change {
 	}
 	return append(described, state.DescribePublications(changes)...)
 }
-
-// DeleteOtherOperatorTokens keeps only the named operator token, since a restore may have revived any other.
-func (transaction *Transaction) DeleteOtherOperatorTokens(name string) {
-	for _, stored := range maps.Clone(transaction.Tokens) {
-		if stored.Token.Role == RoleOperator && stored.Token.Name != name {
-			transaction.removeToken(stored.Token, true)
-		}
-	}
-}
