@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/control/enrollment"
 	"github.com/ovgate/ovgate/internal/control/store"
 	"github.com/ovgate/ovgate/internal/util/atomicfile"
@@ -73,18 +72,4 @@ func CreateStore(ctx context.Context, config Config) error {
 		return err
 	}
 	return store.Create(ctx, n.storeConfig)
-}
-
-func (guard *creationGuard) isFirstTokenDeleted() bool {
-	_, err := os.Lstat(guard.markerPath + ".deleted")
-	return err == nil
-}
-
-// recordFirstTokenDeletion keeps a later, empty store from accepting the first operator token.
-func (n *node) recordFirstTokenDeletion() error {
-	var exists bool
-	if n.mirror.Read(func(state *directory.State) { exists = state.Tokens[n.bootstrap.Token.Name] != nil }); exists || n.creationGuard.isFirstTokenDeleted() {
-		return nil
-	}
-	return atomicfile.WriteBytes(n.creationGuard.markerPath+".deleted", nil, 0o600)
 }

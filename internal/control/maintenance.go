@@ -56,7 +56,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 	group.Go(func() {
 		warnAt := time.Now().Add(maintenanceWarningDelay)
 		repeatTask(ctx, janitorInterval, nil, func() {
-			err := errors.Join(n.recordFirstTokenDeletion(), n.storeHostReports(ctx), n.adoptRunningGateways(ctx), n.adoptDecisions(ctx), n.removeExpired(ctx), n.renewSignatures(ctx), n.storeRotation(ctx))
+			err := errors.Join(n.storeHostReports(ctx), n.adoptRunningGateways(ctx), n.adoptDecisions(ctx), n.removeExpired(ctx), n.renewSignatures(ctx), n.storeRotation(ctx))
 			if err != nil && time.Now().Before(warnAt) {
 				n.logger.Debug("store maintenance postponed", "error", err)
 				return
@@ -89,9 +89,6 @@ func (n *node) registerSelf(ctx context.Context) error {
 			return err
 		}
 		transaction.RegisterNode(&ovgatev1.StoredNode{Registration: n.self, Signed: signed})
-		if n.creationGuard.isFirstTokenDeleted() {
-			return nil
-		}
 		return transaction.Bootstrap(n.bootstrap)
 	})
 	if code := connect.CodeOf(err); err != nil && code != connect.CodeUnavailable && ctx.Err() == nil {
