@@ -133,7 +133,9 @@ func (f *Follower) connectDevicesLocked(held *deviceList) error {
 	f.isLinkIncomplete = true
 	previous := f.devices.Swap(&deviceList{})
 	err := f.link.Connect(held.listInterfaces())
-	if f.discardQueuedFrames(previous); err != nil {
+	// A device that was only renamed is in both lists.
+	removed := slices.DeleteFunc(slices.Clone(previous.devices), func(device heldDevice) bool { return slices.Contains(held.listInterfaces(), device.Interface) })
+	if f.discardQueuedFrames(&deviceList{devices: removed}); err != nil {
 		return err
 	}
 	f.devices.Store(held)
