@@ -191,7 +191,8 @@ func (conn *fakeConn) SetReadDeadline(deadline time.Time) error {
 		if conn.readTimer != nil {
 			conn.readTimer.Stop()
 		}
-		if conn.readDeadline = deadline; !deadline.IsZero() {
+		// A bubble runs an expired timer in the calling goroutine, and two such calls at once crash the race detector.
+		if conn.readDeadline = deadline; !deadline.IsZero() && !hasPassed(deadline) {
 			conn.readTimer = time.AfterFunc(time.Until(deadline), func() { conn.update(func() {}) })
 		}
 	})
