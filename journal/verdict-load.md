@@ -59,4 +59,6 @@ A review added 5% loss of every message to a copy of the model, and compared the
 
 In the last row, some node lacked the verdict after 5 s in one run before and in two now. In the row above it, that happened in one run before and in none now.
 
+`TestKnownBugLossAmongDeadAndStarvedHostsDelaysAVerdict` rebuilds the last row on the present code, with the 27 hosts killed together with the gateway. There, 28 of 400 seeds take over 5 s, and the latest 9.05 s. The review's copy is not in the repository, so it is not known whether the model or the code makes the difference.
+
 The later repeats leave five attempts instead of six before a host counts as unheard. Of 20 million samples of one gateway and one host, 30 were unheard at 5% loss (none before), and 2,937 at 15% (545 before). Such a gateway does not cover that host until the next answer. Faster repeats would restore the sixth attempt; that was only reasoned about, and rejected because it adds load to the hosts that are furthest behind.
