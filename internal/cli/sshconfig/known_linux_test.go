@@ -31,7 +31,7 @@ func TestKnownBugProxysMessageMissesAStderrThatIsASocket(t *testing.T) {
 		executable, err := os.Executable()
 		if err == nil {
 			command := exec.CommandContext(t.Context(), executable, "-test.run=^"+t.Name()+"$")
-			command.Args[0], command.Env, command.Stderr = role, append(os.Environ(), roleVariable+"="+role), stderr
+			command.Args[0], command.Env, command.Stderr = role, append(os.Environ(), roleVariable+"="+role, "GORACE=atexit_sleep_ms=0"), stderr
 			err = command.Run()
 		}
 		if err != nil {

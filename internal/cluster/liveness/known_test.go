@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -61,7 +62,7 @@ func measureLossyVerdict(t *testing.T, seed uint64) time.Duration {
 	for f.firstVerdictTime == 0 && f.now-killTime < 30*time.Second {
 		f.runLossyStep()
 	}
-	return f.now - killTime
+	return cmp.Or(f.firstVerdictTime, f.now) - killTime
 }
 
 func TestKnownBugLossAmongDeadAndStarvedHostsDelaysAVerdict(t *testing.T) {
