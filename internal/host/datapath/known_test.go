@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"net"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ovgate/ovgate/internal/host/datapath/conntrack"
+	"github.com/ovgate/ovgate/internal/model"
 )
 
 // docs/known-issues.md has these bugs, so each test expects the wrong result.
@@ -67,6 +70,28 @@ func TestKnownBugFastPathBypassesTheFirewall(t *testing.T) {
 			path.t.Fatalf("a socket's datagram returned %v, expected the firewall's EPERM", err)
 		}
 		path.t.Log("the guest's packet is expected to pass the firewall; if the bug is fixed, update the known issues")
+		path.expectFromGuest(byKernel, 100)
+	}})
+}
+
+// The guest's network namespace has the inner device of the fast path's pair.
+func TestKnownBugNamespaceGuestSendsPastAClaim(t *testing.T) {
+	runBypassTests(t, map[string]func(*bypassPath){"claim": func(path *bypassPath) {
+		results, _ := path.plane.ApplyClaims(path.gateway.Incarnation+1, testVM.ID, 1, []model.SessionClaim{{Connection: scriptedKey, Session: 1, Term: 2}})
+		if results[0].Outcome != model.ClaimGranted {
+			path.t.Fatalf("the result is %+v, expected a grant", results[0])
+		}
+		path.expectToGuest(byAgent, 10)
+		devices, err := net.Interfaces()
+		requireSuccess(path.t, err)
+		index := slices.IndexFunc(devices, func(device net.Interface) bool {
+			return strings.HasPrefix(device.Name, "ovg") && strings.HasSuffix(device.Name, "i")
+		})
+		if index < 0 {
+			path.t.Fatalf("the devices are %v, expected the inner one; if the bug is fixed, update the known issues", devices)
+		}
+		requireSuccess(path.t, unix.Bind(path.guestSocket, &unix.SockaddrLinklayer{Ifindex: devices[index].Index}))
+		path.t.Log("the previous holder is expected to get the guest's packet; if the bug is fixed, update the known issues")
 		path.expectFromGuest(byKernel, 100)
 	}})
 }
