@@ -77,28 +77,29 @@ func TestKnownBugUnnoticedLossOfUDPDelaysAReset(t *testing.T) {
 	}
 }
 
-// TestLostWitnessesAfterACongestionDelayNoReset has the cases with fewer lost witnesses.
 func TestKnownBugFourLostWitnessesAfterACongestionDelayAReset(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		network, lost := &lateNetwork{}, &lostWitnesses{lostCount: 4}
-		var isCongested atomic.Bool
-		fleet := newFakeFleetWithOptions(t, 32, Options{DialContext: func(ctx context.Context, protocol, address string) (net.Conn, error) {
-			if isCongested.Load() && protocol == "udp" && address != network.fleet.offer.Endpoint && lost.isLost(address) {
-				address = ""
+	for lostCount, expectsDelay := range map[int]bool{3: false, 4: true} {
+		runSubtestInBubble(t, fmt.Sprint(lostCount), func(t *testing.T) {
+			network, lost := &lateNetwork{}, &lostWitnesses{lostCount: lostCount}
+			var isCongested atomic.Bool
+			fleet := newFakeFleetWithOptions(t, 32, Options{DialContext: func(ctx context.Context, protocol, address string) (net.Conn, error) {
+				if isCongested.Load() && protocol == "udp" && address != network.fleet.offer.Endpoint && lost.isLost(address) {
+					address = ""
+				}
+				return network.dialSocket(ctx, protocol, address)
+			}})
+			pacer := fleet.conn.monitor.pacer
+			pacer.mutex.Lock()
+			network.fleet, pacer.newestSample = fleet, latencySample{maxLatency, readClock() - maxLatency, readClock()}
+			pacer.mutex.Unlock()
+			pacer.passesDatagrams.Store(true)
+			isCongested.Store(true)
+			fleet.crashHolderSilently()
+			if delay := fleet.measureReset(t, time.Now()); (delay > resetLimit) != expectsDelay {
+				t.Errorf("the reset came after %s, expected more than %s: %t; if the bug is fixed, update the known issues", delay, resetLimit, expectsDelay)
 			}
-			return network.dialSocket(ctx, protocol, address)
-		}})
-		pacer := fleet.conn.monitor.pacer
-		pacer.mutex.Lock()
-		network.fleet, pacer.newestSample = fleet, latencySample{maxLatency, readClock() - maxLatency, readClock()}
-		pacer.mutex.Unlock()
-		pacer.passesDatagrams.Store(true)
-		isCongested.Store(true)
-		fleet.crashHolderSilently()
-		if delay := fleet.measureReset(t, time.Now()); delay <= resetLimit {
-			t.Errorf("the reset came after %s, expected more than %s; if the bug is fixed, update the known issues", delay, resetLimit)
-		}
-	})
+		})
+	}
 }
 
 func TestKnownBugOfflineClientGetsNoResetAfterTheLossOfAllNodes(t *testing.T) {
@@ -205,7 +206,7 @@ func TestKnownBugRestartedGatewayResetsAProxiedClientLate(t *testing.T) {
 
 // The witnesses state no count of transfers, as those of 0.2.0.
 func TestKnownBugSlowSuccessorOfAnUnknownTransferLosesTheSession(t *testing.T) {
-	for delay, expectsLoss := range map[time.Duration]bool{shortSearchTimeout / 4: false, 2 * shortSearchTimeout: true} {
+	for delay, expectsLoss := range map[time.Duration]bool{100 * time.Millisecond: false, 700 * time.Millisecond: true} {
 		runSubtestInBubble(t, delay.String(), func(t *testing.T) {
 			fleet, _ := startLateFleet(t, 3, time.Millisecond, Options{})
 			successor := fleet.gateways[2]
