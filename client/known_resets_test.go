@@ -104,11 +104,11 @@ func TestKnownBugFourLostWitnessesAfterACongestionDelayAReset(t *testing.T) {
 
 func TestKnownBugOfflineClientGetsNoResetAfterTheLossOfAllNodes(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		const clientTimeout = time.Minute
+		const clientTimeout = 20 * time.Second
 		network := &outageNetwork{}
 		fleet := newFakeFleetWithOptions(t, 3, Options{DialContext: network.dialSocket, FreshBrokerConnection: true, ClientTimeout: clientTimeout})
 		network.isDown.Store(true)
-		time.Sleep(10 * time.Second)
+		time.Sleep(minAbsence)
 		fleet.broker.refusal.Store(newRefusal(connect.CodeUnavailable, "down"))
 		for _, gateway := range fleet.gateways {
 			gateway.listener.Close()
