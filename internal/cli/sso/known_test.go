@@ -16,7 +16,7 @@ import (
 
 // docs/known-issues.md has this bug, so the test expects the wrong result.
 
-// slowRotatingProvider replaces its refresh token when a request arrives, and answers after delay.
+// slowRotatingProvider replaces its refresh token when a request arrives, and answers the first one after delay.
 type slowRotatingProvider struct {
 	refreshToken string
 	delay        time.Duration
@@ -27,26 +27,33 @@ func (provider *slowRotatingProvider) RoundTrip(request *http.Request) (*http.Re
 	if request.FormValue("refresh_token") == provider.refreshToken {
 		status, body, provider.refreshToken = http.StatusOK, grantBody, "next"
 	}
-	if !wait.Sleep(request.Context(), provider.delay) {
+	delay := provider.delay
+	if provider.delay = 0; delay > 0 && !wait.Sleep(request.Context(), delay) {
 		return nil, request.Context().Err()
 	}
 	return answerFunc(func(*http.Request) (int, string) { return status, body }).RoundTrip(request)
 }
 
+// An exit leaves the file as it is when Renew returns, so the next command gets a copy from that time.
 func TestKnownBugSlowRotationOfARefreshTokenEndsTheLogin(t *testing.T) {
 	for delay, expectsEnd := range map[time.Duration]bool{4 * time.Second: false, 6 * time.Second: true} {
-		file := GetFile(filepath.Join(t.TempDir(), "config.yaml"))
+		file, fileAtExit := GetFile(filepath.Join(t.TempDir(), "config.yaml")), GetFile(filepath.Join(t.TempDir(), "config.yaml"))
 		synctest.Test(t, func(t *testing.T) {
 			login := &Login{TokenURL: "https://id.example/token", RefreshToken: "first"}
 			login.SetToken("secret", time.Hour)
 			ctx := oidc.ClientContext(t.Context(), &http.Client{Transport: &slowRotatingProvider{login.RefreshToken, delay}})
-			err := file.Replace(ctx, login)
-			for range 2 {
+			renewLater := func(file File) error {
 				time.Sleep(40 * time.Minute)
-				err = errors.Join(err, file.Renew(ctx, "secret", time.Minute, func(context.Context, string, string) (time.Duration, error) { return time.Hour, nil }))
+				return file.Renew(ctx, "secret", time.Minute, func(context.Context, string, string) (time.Duration, error) { return time.Hour, nil })
 			}
+			err := errors.Join(file.Replace(ctx, login), renewLater(file))
+			login, loadErr := file.Load("secret")
+			if err := errors.Join(err, loadErr, fileAtExit.Replace(ctx, login)); err != nil {
+				t.Fatal(err)
+			}
+			err = renewLater(fileAtExit)
 			if _, isRefused := errors.AsType[*RefusalError](err); isRefused != expectsEnd || err != nil && !isRefused {
-				t.Errorf("with answers after %s, the renewals returned %v, expected a refusal: %t; if the bug is fixed, update the known issues", delay, err, expectsEnd)
+				t.Errorf("with a first answer after %s, the next renewal returned %v, expected a refusal: %t; if the bug is fixed, update the known issues", delay, err, expectsEnd)
 			}
 		})
 	}
