@@ -24,11 +24,12 @@ bench: $(if $(BENCH_BIN),,build)
 
 # The packages in test/ start clusters and check real deadlines, so each one gets about 16 cores.
 # test/promises and test/published saturate the cores together, and test/knownbugs divides all cores among its scripts, so these run alone.
+# So do test/inplace, whose gateways refuse sessions on saturated cores, and internal/gateway/tcp, whose Linux guests have real timers.
 CORE_COUNT = $(shell nproc)
 test: lint
-	go test -race -timeout 30m -p 1 ./test/promises ./test/published
-	go test -race -timeout 30m -p $$(( $(CORE_COUNT) / 8 + 1 )) $$(go list ./... | grep -v /ovgate/test/)
-	go test -race -timeout 60m -p $$(( ($(CORE_COUNT) + 15) / 16 )) $$(go list ./test/... | grep -Ev '/(knownbugs|promises|published)$$')
+	go test -race -timeout 30m -p 1 ./internal/gateway/tcp ./test/inplace ./test/promises ./test/published
+	go test -race -timeout 30m -p $$(( $(CORE_COUNT) / 8 + 1 )) $$(go list ./... | grep -Ev '/ovgate/(test/|internal/gateway/tcp$$)')
+	go test -race -timeout 60m -p $$(( ($(CORE_COUNT) + 15) / 16 )) $$(go list ./test/... | grep -Ev '/(inplace|knownbugs|promises|published)$$')
 	go test -timeout 60m ./test/knownbugs
 
 # Runs each fuzz target for FUZZ_TIME. By default, Go minimizes every new input for up to a minute and executes nothing else meanwhile.

@@ -6,6 +6,7 @@
 | [abort-after-a-complete-stream.md](abort-after-a-complete-stream.md) | `AbortAfterWrites` after `CloseWrite` resets nothing |
 | [abort-of-a-return-migration.md](abort-of-a-return-migration.md) | An aborted migration to the previous host hung without a control plane |
 | [abort-refused-after-cancel.md](abort-refused-after-cancel.md) | The source refused an Abort that the API allows |
+| [abort-waits-for-a-kernel-lock.md](abort-waits-for-a-kernel-lock.md) | An aborted migration resumed its VM seconds late while other network devices were deleted |
 | [aborted-socket-takes-datagrams.md](aborted-socket-takes-datagrams.md) | `ss -K` left an agent ready, but it received nothing |
 | [address-removed-before-resets.md](address-removed-before-resets.md) | An ending gateway left its published clients without a reset |
 | [agent-needs-more-capabilities.md](agent-needs-more-capabilities.md) | An agent with the documented capabilities of 4926c63 attached no guest |
@@ -50,6 +51,7 @@
 | [completed-sessions-fill-replay-budget.md](completed-sessions-fill-replay-budget.md) | Completed sessions fill a VM's replay budget, and a later failover fails |
 | [conformance-test-aborts-a-close.md](conformance-test-aborts-a-close.md) | The client's conformance test aborted a Close |
 | [connect-as-init-ignored-signals.md](connect-as-init-ignored-signals.md) | As a container's first process, `connect` ignored signals |
+| [connect-exits-before-it-ends-its-dial.md](connect-exits-before-it-ends-its-dial.md) | `connect` exited without ending the session of its failed dial |
 | [connect-gives-up-stdin.md](connect-gives-up-stdin.md) | `connect` gave up stdin 5 s after the guest's half-close |
 | [connect-socket-false-eof.md](connect-socket-false-eof.md) | `connect` on a TCP socket turned resets into EOF |
 | [connect-takes-silence-for-a-close.md](connect-takes-silence-for-a-close.md) | `connect` reset a half-closed guest that still read, and exited with 0 |
@@ -74,6 +76,7 @@
 | [degradation-ends-before-its-fault.md](degradation-ends-before-its-fault.md) | A degraded gateway was offered again while its link was still saturated |
 | [delayed-confirmation-condemns-gateway.md](delayed-confirmation-condemns-gateway.md) | A delayed confirmation caused a verdict on a healthy gateway |
 | [delete-misses-stopping-domain.md](delete-misses-stopping-domain.md) | `vm delete` exited with 0 and kept the VM |
+| [deleted-session-of-a-paused-vm-fails-over.md](deleted-session-of-a-paused-vm-fails-over.md) | A deleted session of a paused VM can fail over |
 | [deleted-session-stays-open.md](deleted-session-stays-open.md) | A deleted session stayed open for a slow reader |
 | [deleted-token-still-writes.md](deleted-token-still-writes.md) | A deleted token still wrote |
 | [deletion-after-unused-offer.md](deletion-after-unused-offer.md) | After an unused offer, both hosts refused to delete a VM |
@@ -123,6 +126,7 @@
 | [failed-session-holds-up-drain.md](failed-session-holds-up-drain.md) | A vanished client held up a drain beyond the client timeout |
 | [failed-start-closes-public-ports.md](failed-start-closes-public-ports.md) | A gateway in a restart loop closed the other's public ports |
 | [failover-after-transfer-during-pause.md](failover-after-transfer-during-pause.md) | A session that moves during its VM's pause cannot fail over |
+| [failover-delays-the-search-after-a-retirement.md](failover-delays-the-search-after-a-retirement.md) | Failover delays a moved session by 3 to 5 s if the former gateways' machines are gone |
 | [failover-exceeds-memory-share.md](failover-exceeds-memory-share.md) | Slow downloads could not fail over once their tenant had used its memory share on the survivors |
 | [failover-fails-after-restart-or-qemu-migration.md](failover-fails-after-restart-or-qemu-migration.md) | A failover fails after an agent's restart or a QEMU or libvirt migration |
 | [failover-read-timed-out.md](failover-read-timed-out.md) | Downloads with failover were lost over a long route, or if there were many |
@@ -132,15 +136,18 @@
 | [failovers-on-a-shared-core-are-lost.md](failovers-on-a-shared-core-are-lost.md) | Half of 5,000 failovers on one core are lost |
 | [failure-workloads-break-promises.md](failure-workloads-break-promises.md) | The failure workloads break promises on one machine |
 | [false-address-change.md](false-address-change.md) | A NAT with several addresses caused a false "address has changed" |
+| [far-probe-erases-the-replay-record.md](far-probe-erases-the-replay-record.md) | After a slow lineage check, a gateway's crash lost the sessions with failover |
 | [fast-path-devices-remain.md](fast-path-devices-remain.md) | The fast path's veth devices remain after a crash and a start without the setting |
 | [faulty-external-member.md](faulty-external-member.md) | One faulty member of an external etcd stopped a broker, or most writes |
 | [few-downloads-do-not-degrade-a-slow-link.md](few-downloads-do-not-degrade-a-slow-link.md) | A few downloads on a link that had become slow did not degrade its gateway |
 | [finished-session-stays.md](finished-session-stays.md) | A finished session stayed at its gateway for 12 hours |
 | [first-bytes-get-no-repair.md](first-bytes-get-no-repair.md) | A guest's first bytes get no timer repair |
 | [first-login-trusts-any-server.md](first-login-trusts-any-server.md) | A first login trusted whichever server answered |
+| [flush-uncovers-an-arrived-domain.md](flush-uncovers-an-arrived-domain.md) | A flush of nftables uncovers a domain that has arrived while the agent is down |
 | [flushed-bridge-rule.md](flushed-bridge-rule.md) | A restart did not restore a flushed bridge rule |
 | [former-host-takes-domain.md](former-host-takes-domain.md) | A domain's former host could take it at any later time |
 | [former-members-count.md](former-members-count.md) | Former members counted in verdict quorums |
+| [former-range-floods-without-an-offer.md](former-range-floods-without-an-offer.md) | A domain without an offer flooded session bytes for a former range |
 | [forward-after-logout.md](forward-after-logout.md) | After `logout`, a running `forward` still opened sessions |
 | [forward-changes-scope.md](forward-changes-scope.md) | `forward` followed a name into another tenant or cluster |
 | [forward-discards-without-limit.md](forward-discards-without-limit.md) | `forward` discards a guest's stream without limit |
@@ -170,6 +177,7 @@
 | [heartbeats-postpone-reset.md](heartbeats-postpone-reset.md) | A gateway's own heartbeats postponed a guest's reset |
 | [held-ack-outside-a-firewalls-window.md](held-ack-outside-a-firewalls-window.md) | A held ACK was outside a firewall's window, and its session hung |
 | [held-datagrams-after-wrap.md](held-datagrams-after-wrap.md) | Held datagrams replaced bytes 4 GiB later |
+| [hole-in-the-input-hangs-the-check.md](hole-in-the-input-hangs-the-check.md) | A session hung after `vm place` if its guest had left a host that lost large packets |
 | [host-removal-test-counts-both-directions.md](host-removal-test-counts-both-directions.md) | The test of a host's removal counted the guest's own retransmissions |
 | [hot-plugged-interface-leaks-session-bytes.md](hot-plugged-interface-leaks-session-bytes.md) | A hot-plugged interface sends session bytes to the guest's router |
 | [hung-disk-keeps-gateway-dead.md](hung-disk-keeps-gateway-dead.md) | A gateway whose disk hangs neither rejoins after a verdict nor exits |
@@ -203,13 +211,17 @@
 | [last-bytes-wait-for-the-mtu.md](last-bytes-wait-for-the-mtu.md) | A closing guest's last bytes waited 3.5 s after a migration with too small an MTU |
 | [last-message-before-abort.md](last-message-before-abort.md) | `forward` lost the last message before a local RST |
 | [last-message-before-client-reset.md](last-message-before-client-reset.md) | A published client's last message was lost before its RST |
+| [late-ack-fails-the-lenient-check.md](late-ack-fails-the-lenient-check.md) | A late ACK could fail the lenient check of a healthy guest |
 | [late-attach-replaces-device.md](late-attach-replaces-device.md) | A late Attach gave a session's bytes to another guest |
 | [late-call-after-cancel.md](late-call-after-cancel.md) | A Prepare or Resume that had timed out took effect after Cancel |
 | [late-checksums-verify-nothing.md](late-checksums-verify-nothing.md) | A member installs a damaged Raft snapshot while the sender's disk is slow |
 | [late-confirmations.md](late-confirmations.md) | Hosts that answered over 1 s late prevented a verdict |
 | [late-first-reply-has-no-copy.md](late-first-reply-has-no-copy.md) | A lost first reply waited 3 s if it followed a cookie's handshake by two minutes |
+| [late-read-reported-as-pacing-delay.md](late-read-reported-as-pacing-delay.md) | A gateway that waited for a CPU reported a pacing delay that the guest did not have |
+| [late-redirect-to-a-dead-gateway.md](late-redirect-to-a-dead-gateway.md) | A late Redirect to a dead gateway delays the failover by 4 to 13 s, and can lose the session |
 | [late-registration-delays-verdict.md](late-registration-delays-verdict.md) | A late registration delayed a verdict |
 | [late-resets-after-a-guests-fin.md](late-resets-after-a-guests-fin.md) | Delivering complete streams had delayed or hidden failures |
+| [late-resets-after-a-kill.md](late-resets-after-a-kill.md) | A few clients are reset over 5 s after their gateway was killed |
 | [late-successor-takes-a-recovered-session.md](late-successor-takes-a-recovered-session.md) | A late successor could take a session from the gateway that had recovered it |
 | [latency-sample-delays-a-reset.md](latency-sample-delays-a-reset.md) | A recent late answer delays a client's reset |
 | [leftover-source-ends-a-running-vm.md](leftover-source-ends-a-running-vm.md) | Destroying the source's leftover copy ends a VM that runs on the destination |
@@ -218,6 +230,7 @@
 | [link-shaping-stalls-a-hot-vm.md](link-shaping-stalls-a-hot-vm.md) | Link shaping stalls a hot VM's answers on a path that reorders |
 | [listed-witnesses-lost.md](listed-witnesses-lost.md) | A client hung if its five witnesses failed with its gateway |
 | [listener-closed-in-handshake.md](listener-closed-in-handshake.md) | A listener that closed during a handshake left its client hanging |
+| [listing-misses-a-moving-session.md](listing-misses-a-moving-session.md) | A listing misses a session that moves three times |
 | [listings-exhaust-descriptors-with-many-gateways.md](listings-exhaust-descriptors-with-many-gateways.md) | Concurrent session listings exhaust a control node's descriptors |
 | [live-clients-get-reset-probes.md](live-clients-get-reset-probes.md) | After upgrades in place in quick succession, live published clients got reset probes for up to 12 hours |
 | [login-after-ca-replacement.md](login-after-ca-replacement.md) | `login` refused valid tokens after a replacement of the CA |
@@ -229,6 +242,7 @@
 | [loss-before-a-pause-paces-a-guest-without-sack.md](loss-before-a-pause-paces-a-guest-without-sack.md) | A lost packet before a pause stalled an idle BBR guest, or one without SACK |
 | [lost-external-store.md](lost-external-store.md) | Running control nodes accepted an external etcd that had lost their records |
 | [lost-neighbors-delay-resets.md](lost-neighbors-delay-resets.md) | Lost clients on the public segment delayed the resets of all others |
+| [lost-store-revives-operator-tokens.md](lost-store-revives-operator-tokens.md) | A restored or empty store accepts a deleted operator token |
 | [lost-window-steps-slow-a-guest.md](lost-window-steps-slow-a-guest.md) | Lost window steps slow a blocked guest to some hundred bytes a second |
 | [maintenance-batch-exceeds-request-size.md](maintenance-batch-exceeds-request-size.md) | About 900 records of ended gateway processes make the store's maintenance fail at every attempt |
 | [mass-failover-misses-its-timeout.md](mass-failover-misses-its-timeout.md) | A mass failover missed its 30 s, because the clients' queries took the link |
@@ -245,9 +259,11 @@
 | [moved-session-recovered-again.md](moved-session-recovered-again.md) | A session that had moved was recovered a second time, also after its deletion |
 | [moved-session-waits-for-a-broker.md](moved-session-waits-for-a-broker.md) | A client that has slept for over 70 s cannot continue its moved session while the control plane is down |
 | [moving-session-counts-twice.md](moving-session-counts-twice.md) | A moving session counts twice toward `--max-sessions` |
+| [multipath-route-reattaches-sessions.md](multipath-route-reattaches-sessions.md) | With a multipath route, each session reattaches twice a second, and its reset is late |
 | [nat-reset-loses-sessions-behind-one-link.md](nat-reset-loses-sessions-behind-one-link.md) | A NAT's reset lost a third of the sessions behind one link |
 | [near-clients-take-the-window-memory.md](near-clients-take-the-window-memory.md) | Idle near clients take the memory of distant uploads |
 | [new-bridge-floods-session-bytes.md](new-bridge-floods-session-bytes.md) | A bridge that no agent had seen flooded session bytes |
+| [new-process-splices-a-stream.md](new-process-splices-a-stream.md) | A state file that was attached in a new process on the same host spliced a stream |
 | [new-tenant-lists-former-session.md](new-tenant-lists-former-session.md) | A new tenant listed a session of the deleted tenant of that name |
 | [no-verdict-after-a-missed-ca-replacement.md](no-verdict-after-a-missed-ca-replacement.md) | A client that has missed a CA replacement accepts no verdict |
 | [no-verdict-after-ca-replacement-and-restore.md](no-verdict-after-ca-replacement-and-restore.md) | After a CA replacement and a restore, a dead gateway process gets no verdict |
@@ -260,6 +276,7 @@
 | [old-disk-repeats-deletion.md](old-disk-repeats-deletion.md) | An agent's old disk deletes a VM that has a deleted VM's ID |
 | [old-gateway-relays-for-removed-host.md](old-gateway-relays-for-removed-host.md) | A gateway of 0.1.0 relays for a removed host |
 | [old-id-token-logs-in.md](old-id-token-logs-in.md) | A disabled user logged in with an ID token that was 9 hours old |
+| [old-persistent-device-gets-a-frozen-write.md](old-persistent-device-gets-a-frozen-write.md) | A frozen write reaches the next VM of a persistent device from before the upgrade |
 | [old-process-exits-during-handshake.md](old-process-exits-during-handshake.md) | A replaced process reset a client of port 443 at its exit |
 | [old-process-unlists-clients.md](old-process-unlists-clients.md) | The old process unlisted the clients that it had let into a frozen new process |
 | [one-way-cut-from-backups.md](one-way-cut-from-backups.md) | A one-way cut dropped public SYNs, or cost the backups their lists |
@@ -273,6 +290,7 @@
 | [paced-backlog-after-migration.md](paced-backlog-after-migration.md) | Pacing held back the backlog of a migration |
 | [page-token-names-a-hidden-session.md](page-token-names-a-hidden-session.md) | A page token of `ListSessions` is the ID of another token's session |
 | [partial-tenant-deletion-unavailable.md](partial-tenant-deletion-unavailable.md) | A partial tenant deletion answered `unavailable` |
+| [passed-descriptor-keeps-frames.md](passed-descriptor-keeps-frames.md) | A passed TAP descriptor gave the next VM the previous VM's frames |
 | [pause-cancels-the-repair-after-an-outage.md](pause-cancels-the-repair-after-an-outage.md) | A short pause just after an agent's outage stalled sessions for 13 s |
 | [paused-guest-disowned.md](paused-guest-disowned.md) | The status called a paused guest missing |
 | [paused-start-keeps-id.md](paused-start-keeps-id.md) | A paused start keeps the ID of a crashed run |
@@ -292,6 +310,7 @@
 | [probe-shifts-cookie-stream.md](probe-shifts-cookie-stream.md) | A tail loss probe removed the first byte of a request |
 | [probes-repair-one-segment-each.md](probes-repair-one-segment-each.md) | An upload to a guest without SACK crawls after a lost flight |
 | [proxied-session-is-lost-after-a-reset.md](proxied-session-is-lost-after-a-reset.md) | Behind a proxy, a reset and an outage of 5 s lose a session |
+| [proxy-refusal-looks-like-an-outage.md](proxy-refusal-looks-like-an-outage.md) | An open session reported a proxy's refusal as an outage |
 | [proxy-truncated-download.md](proxy-truncated-download.md) | Behind a proxy, a half-closed download lost its end |
 | [published-client-timeout-is-late.md](published-client-timeout-is-late.md) | A published client's timeout comes a tenth late |
 | [published-client-without-reset.md](published-client-without-reset.md) | Partly open: a published client got no reset after a long absence, or after a SYN flood |
@@ -303,6 +322,7 @@
 | [qemu-loses-guest-writes.md](qemu-loses-guest-writes.md) | QEMU corrupted the test guest's memory in a live migration |
 | [queries-fill-a-proxy.md](queries-fill-a-proxy.md) | One idle session's queries filled a proxy |
 | [queued-packets-hide-a-rollback.md](queued-packets-hide-a-rollback.md) | After a rollback with `withdraw`, a download has a line that waited in the destination's queue |
+| [quick-second-move-resets-a-session.md](quick-second-move-resets-a-session.md) | `vm place` resets a busy session whose guest has left within 0.1 s of its previous move |
 | [quorum-ends-before-the-verdict.md](quorum-ends-before-the-verdict.md) | The promises' check expected a verdict from a quorum that had ended |
 | [ramp-up-on-saturated-cores.md](ramp-up-on-saturated-cores.md) | A workload's ramp-up did not end in time on saturated cores |
 | [reattachment-waits-for-upgrade-in-place.md](reattachment-waits-for-upgrade-in-place.md) | A client that loses its connection during an upgrade in place stalls for 2 s or more |
@@ -420,6 +440,7 @@
 | [slow-disk-stalls-migration.md](slow-disk-stalls-migration.md) | A slow disk stalled a libvirt migration |
 | [slow-election-closes-public-ports.md](slow-election-closes-public-ports.md) | An election of over 2 s closes the public ports |
 | [slow-guest-outlasts-tickles.md](slow-guest-outlasts-tickles.md) | A slow guest outlasted its tickles |
+| [slow-provider-loses-the-refresh-token.md](slow-provider-loses-the-refresh-token.md) | A slow provider left a login without a valid refresh token |
 | [small-socket-buffer-stalls-downloads.md](small-socket-buffer-stalls-downloads.md) | A gateway's small socket buffer stalled many downloads |
 | [snapshot-returns-replay-records.md](snapshot-returns-replay-records.md) | A file system snapshot of `data-dir` brings back replay records that are outdated |
 | [soak-stall-and-growth.md](soak-stall-and-growth.md) | A soak had a stall, a late compaction and rising memory |
@@ -433,6 +454,7 @@
 | [ssh-control-command-misses-master.md](ssh-control-command-misses-master.md) | `ovgate ssh -S PATH -O exit VM` left the tunnel of `USER@VM` running |
 | [ssh-control-path-on-command-line.md](ssh-control-path-on-command-line.md) | Plain `ssh` shared a connection across tenants with `--share-connections` or `-o ControlPath` |
 | [ssh-control-persist-hides-errors.md](ssh-control-persist-hides-errors.md) | With `ControlPersist`, ssh printed none of ovgate's errors |
+| [ssh-copy-id-with-sftp-is-refused.md](ssh-copy-id-with-sftp-is-refused.md) | `ssh-copy-id -s` failed with `invalid_config` |
 | [ssh-failover-flag-ignored.md](ssh-failover-flag-ignored.md) | `ovgate --failover ssh` used a shared connection without failover |
 | [ssh-guard-cannot-read-settings.md](ssh-guard-cannot-read-settings.md) | ssh reaches the previous tenant's VM if the proxy cannot read its settings |
 | [ssh-host-name-shares-connection.md](ssh-host-name-shares-connection.md) | Two VMs with one `HostName` shared an ssh connection |
@@ -440,6 +462,7 @@
 | [ssh-later-proxy-fails-every-vm.md](ssh-later-proxy-fails-every-vm.md) | A proxy below the blocks of `config-ssh` failed ssh to every VM |
 | [ssh-login-keeps-master-of-last-release.md](ssh-login-keeps-master-of-last-release.md) | After an upgrade from 0.2.0, a login left plain `ssh` in the previous tenant |
 | [ssh-master-gets-terminal-signals.md](ssh-master-gets-terminal-signals.md) | Ctrl-C in one terminal ended the ssh shells of the others |
+| [ssh-master-is-silently-omitted.md](ssh-master-is-silently-omitted.md) | `ovgate ssh -M -S PATH` started no master, and left its tunnel running |
 | [ssh-name-loses-case.md](ssh-name-loses-case.md) | With a control node of 19bcf43, `ssh DB.ovgate` reached the VM `db` |
 | [ssh-no-sharing-after-config-ssh.md](ssh-no-sharing-after-config-ssh.md) | After `config-ssh`, `ovgate ssh` shared no connection |
 | [ssh-sharing-flag-fails-scripts.md](ssh-sharing-flag-fails-scripts.md) | `config-ssh --share-connections` failed, and left the previous tenant's blocks |
