@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -67,6 +68,36 @@ func TestVerdictCancelsNoAttemptToAnotherGateway(t *testing.T) {
 		fleet := redirectToFrozenGateway(t, 3, 2*time.Second)
 		fleet.gateways[2].adoptSession()
 	})
+}
+
+// The client's only query is a handshake with its gateway, which the verdict must cancel.
+func TestProxyThatPassesOnlyTLSDelaysNoFailover(t *testing.T) {
+	for name, isFrozen := range map[string]bool{"frozen": true, "cut off": false} {
+		runSubtestInBubble(t, name, func(t *testing.T) {
+			var lostEndpoint atomic.Pointer[string]
+			frozenEndpoint := listenFake(t, "tcp").Addr().String()
+			proxy := startFakeProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+				if endpoint := lostEndpoint.Load(); endpoint != nil && request.Host == *endpoint {
+					if request.Host = frozenEndpoint; !isFrozen {
+						<-request.Context().Done()
+						return
+					}
+				}
+				relayOnlyTLS(writer, request)
+			})
+			fleet := newFakeFleetWithOptions(t, 2, Options{Failover: true, FreshBrokerConnection: true, Proxy: proxy})
+			successor := fleet.gateways[1]
+			fleet.leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{Endpoints: []string{successor.getEndpoint()}, GatewayCount: 1})
+			fleet.leg.sendMessage(frame.TypeFailoverTicket, &ovgatev1.Signed{})
+			fleet.gateways[0].requireDownload(fleet.leg)
+			lostEndpoint.Store(&fleet.offer.Endpoint)
+			verdict := signVerdict(t, fleet.control, fleet.offer.Incarnation)
+			time.AfterFunc(verdictSilence, func() { fleet.broker.verdict.Store(verdict) })
+			if delay := successor.measureAttach(); delay > 4*time.Second {
+				t.Errorf("the failover began after %s, expected at most 4s", delay)
+			}
+		})
+	}
 }
 
 // The holder and its only witness for a failover have retired while the client was away, and that witness answers no SYN.

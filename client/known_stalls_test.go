@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"net/http"
 	"net/netip"
 	"sync/atomic"
 	"testing"
@@ -24,13 +23,6 @@ func (gateway *fakeGateway) measureAttach() time.Duration {
 	start := time.Now()
 	gateway.acceptAttach()
 	return time.Since(start)
-}
-
-// sendFailoverTicket names successor as the only witness.
-func (fleet *fakeFleet) sendFailoverTicket(successor *fakeGateway) {
-	fleet.leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{Endpoints: []string{successor.getEndpoint()}, GatewayCount: 1})
-	fleet.leg.sendMessage(frame.TypeFailoverTicket, &ovgatev1.Signed{})
-	fleet.gateways[0].requireDownload(fleet.leg)
 }
 
 func TestKnownBugProxyThatPassesOnlyTLSHidesAMovedSession(t *testing.T) {
@@ -54,26 +46,6 @@ func TestKnownBugProxyThatPassesOnlyTLSHidesAMovedSession(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestKnownBugProxyThatPassesOnlyTLSDelaysAFailover(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		var frozenEndpoint atomic.Pointer[string]
-		frozen := listenFake(t, "tcp").Addr().String()
-		fleet := newFakeFleetWithOptions(t, 2, Options{Failover: true, FreshBrokerConnection: true, Proxy: startFakeProxy(t, func(writer http.ResponseWriter, request *http.Request) {
-			if endpoint := frozenEndpoint.Load(); endpoint != nil && request.Host == *endpoint {
-				request.Host = frozen
-			}
-			relayOnlyTLS(writer, request)
-		})})
-		fleet.sendFailoverTicket(fleet.gateways[1])
-		frozenEndpoint.Store(&fleet.offer.Endpoint)
-		verdict := signVerdict(t, fleet.control, fleet.offer.Incarnation)
-		time.AfterFunc(verdictSilence, func() { fleet.broker.verdict.Store(verdict) })
-		if delay := fleet.gateways[1].measureAttach(); delay <= resetLimit {
-			t.Errorf("the failover began after %s, expected more than %s; if the bug is fixed, update the known issues", delay, resetLimit)
-		}
-	})
 }
 
 // The first choice's kernel accepts the connection, and its process answers nothing.

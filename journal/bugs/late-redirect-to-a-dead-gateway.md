@@ -19,3 +19,5 @@ The cancellation is narrow on purpose. It spares an attempt to any other incarna
 | Machine lost, 28 s | 3.8 to 6.8 s, 4 lost | 0.6 to 1.0 s, none lost |
 
 **Tests.** `client.TestFailoverFollowsARedirectToADeadGatewayAtOnce` took 12.5 and 22.6 s of virtual time before the fix, against its limit of 1 s. `TestVerdictCancelsNoAttemptToAnotherGateway` fails if the verdict cancels every attempt.
+
+**A second bug that this ends.** Behind a proxy that passes only TLS, the client tries a handshake with its silent gateway, and a failover waited for that attempt too. Its expected failure was written at the same time as this fix, and failed in every run once both were merged. It is now `TestProxyThatPassesOnlyTLSDelaysNoFailover`: with a frozen gateway, the failover begins after 3.6 s of virtual time, and after 7.1 s without the cancellation. Its case of a cut-off gateway passes either way. Neither was run with real gateways.
