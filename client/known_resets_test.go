@@ -15,6 +15,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
@@ -220,4 +222,27 @@ func TestKnownBugSlowSuccessorOfAnUnknownTransferLosesTheSession(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The other gateways refuse TCP connections, and answer datagrams.
+func TestKnownBugLastSearchDelaysTheEndOfAFailedFailover(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		measureLoss := func(options Options) time.Duration {
+			fleet, _ := startLateFleet(t, 4, 40*time.Millisecond, options)
+			witnesses := &ovgatev1.Witnesses{GatewayCount: 3}
+			for _, gateway := range fleet.gateways[1:] {
+				witnesses.Endpoints = append(witnesses.Endpoints, gateway.getEndpoint())
+				gateway.listener.Close()
+			}
+			fleet.leg.sendMessage(frame.TypeWitnesses, witnesses)
+			fleet.leg.sendMessage(frame.TypeFailoverTicket, &ovgatev1.Signed{})
+			fleet.gateways[0].isDown.Store(true)
+			time.AfterFunc(verdictSilence, func() { fleet.gateways[0].issueVerdict(false) })
+			return fleet.measureReset(t, time.Now())
+		}
+		without, with := measureLoss(Options{}), measureLoss(Options{Failover: true})
+		if with <= without+model.FailoverTimeout {
+			t.Errorf("the session ended after %s with failover and %s without, expected a difference of more than %s; if the bug is fixed, update the known issues", with, without, model.FailoverTimeout)
+		}
+	})
 }

@@ -92,7 +92,11 @@ func TestKnownBugLostClientsFillTheSendBufferInAUserNamespace(t *testing.T) {
 		if limit, _ := strconv.Atoi(strings.TrimSpace(string(text))); limit > 4<<20 {
 			t.Skipf("net.core.wmem_max is %d, which is the issue's workaround", limit)
 		}
-		child := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "unshare"), "--map-root-user", "--net", "sh", "-ec",
+		unshare := testenv.RequireProgram(t, "unshare")
+		if output, err := exec.CommandContext(t.Context(), unshare, "--map-root-user", "true").CombinedOutput(); err != nil {
+			t.Skipf("this machine permits no user namespace: %v: %s", err, output)
+		}
+		child := exec.CommandContext(t.Context(), unshare, "--map-root-user", "--net", "sh", "-ec",
 			`ip link add near type veth peer name far; ip address add 192.0.2.1/24 dev near; ip link set near up; ip link set far up
 			ip ntable change name arp_cache dev near retrans 60000; exec "$@"`, "sh", os.Args[0], "-test.run=^"+t.Name()+"$")
 		child.Env = append(os.Environ(), childVariable+"=1", "GORACE=atexit_sleep_ms=0")

@@ -103,6 +103,9 @@ func TestFirewallThatHasMissedADataPacketIsResynchronized(t *testing.T) {
 			g := &pacedGuest{driver: d, socket: d.acceptSocket(), grantedSize: tcp.InitialWindow}
 			// The repair takes two timeouts of the guest, so they must not include the driver's waits for a CPU.
 			for g.writtenSize == 0 || g.getGuestTimeout() > maxGuestTimeout {
+				if g.now > testTimeout {
+					t.Fatalf("the guest's timeout is %s after %s, expected at most %s", g.getGuestTimeout(), testTimeout, maxGuestTimeout)
+				}
 				g.writeBytes(startupSize)
 				g.receiveUpTo(g.writtenSize)
 				if !isMiddleOfWrite {

@@ -37,8 +37,8 @@ func (d *download) receiveSmallWrites(duration time.Duration) int {
 	return len(d.received) - initialSize
 }
 
+// It saturates a CPU, so it precedes the parallel tests, whose Linux guests have real timers.
 func TestKnownBugDescheduledGVisorGuestRetransmitsSmallSegmentsSlowly(t *testing.T) {
-	t.Parallel()
 	const slowSize = 100_000
 	for deschedulingPeriod, expectsSlowRate := range map[int64]bool{0: false, 23: true} {
 		d := startDownload(t, 2*time.Millisecond)

@@ -2,6 +2,7 @@ package libvirt
 
 import (
 	"bytes"
+	"net"
 	"net/netip"
 	"os/exec"
 	"regexp"
@@ -64,7 +65,8 @@ func TestHookCoversTheGatewaysInTheOffer(t *testing.T) {
 	for _, family := range []string{"netdev", "bridge", "ip"} {
 		ruleset, err := exec.CommandContext(t.Context(), nft, "list", "ruleset", family).Output()
 		requireSuccess(t, err)
-		rules := regexp.MustCompile(`daddr [0-9./]+ drop`).FindAllString(string(ruleset), -1)
+		rules := regexp.MustCompile(`daddr \S+ drop`).FindAllString(string(ruleset), -1)
+		rules = slices.DeleteFunc(rules, func(rule string) bool { return rule == "daddr "+net.HardwareAddr(tap.RedirectMAC[:]).String()+" drop" })
 		if !slices.Equal(rules, expected) {
 			t.Errorf("the rules of family %s are %q, expected %q", family, rules, expected)
 		}
