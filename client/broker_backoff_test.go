@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +13,21 @@ import (
 )
 
 func getMeanJitter(limit time.Duration) time.Duration { return limit / 2 }
+
+// The tests with getMeanJitter rely on this distribution. The limits are 18 standard deviations from the expected count.
+func TestDefaultJitterIsUniform(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const quarterCount, expectedCount, tolerance = 4, 10_000, 1600
+		getJitter := newFakeCluster(t).newClient(Options{}).options.getJitter
+		var counts [quarterCount]int
+		for range quarterCount * expectedCount {
+			counts[getJitter(quarterCount*time.Second)/time.Second]++
+		}
+		if slices.Min(counts[:]) < expectedCount-tolerance || slices.Max(counts[:]) > expectedCount+tolerance {
+			t.Errorf("the quarters of the limit have %v values, expected about %d each", counts, expectedCount)
+		}
+	})
+}
 
 // The brokers complete the TCP handshake after a round trip, and never answer. One of 1.04 s has needed a second SYN.
 func TestDialsBackOffWhileNoBrokerAnswers(t *testing.T) {

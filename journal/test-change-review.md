@@ -277,3 +277,39 @@ With the narrower rule, both simulations ran the 5,000 seeds from 100,000 on. On
 | The cases "shared queues" and "one longer route" | The undoing of c7e885b8 had dropped them. They are in `TestSharedQueuesOrALongerRouteDegradeNoGateway`. |
 | `TestKnownBugHeartbeatsHideAnUploadThatWaits` | It had accepted any error, and now requires a timeout and an open session. |
 | `TestFailoverResumesOnceASearchNoLongerFindsTheSession` | It is new, and fails in 20 of 20 runs if a search does not clear `isFound`. The earlier test had only set that field. |
+
+## Thirteenth review
+
+By reading, of every changed or deleted line of a test and the simulator from b22538df to 5dc05688, and of the new tests. The reviewer wrote none of them. No checker or workload changed.
+
+| Change | As strict | Reason |
+| --- | --- | --- |
+| The backoff tests use the mean jitter | **No, and restored** | Their limits are tighter. But with a default jitter of 0, every test of the client passed. `TestDefaultJitterIsUniform` now fails then. |
+| `TestPacingDelayOfALinuxGuestIsReported` uses `SO_MAX_PACING_RATE` | Yes | It has no skip, narrower bounds, and no report before the delay. BBR's delay after a pause is now a replay of recorded packets, so no live guest has that case. |
+| The firewall's test repeats its first transfer | Yes | The fault and its 2 s are unchanged. The loop had no bound, and now has the package's timeout. |
+| The echo handler and the late handshake | Stricter | Only a reset before the first byte is excused, and the second handshake is required. |
+| `startPacedGuest` counts bytes and runs two transfers at once | Yes | It had never compared those bytes. |
+| The store's `readRecords` | Yes | The listing has the revision of a linearizable read, which keeps its 5 s. Only the listing may take longer. |
+| libvirt's fixture sends to a router's MAC address | Yes | Otherwise the new rule for the agent's MAC address would hide the rules for IP addresses. A new test has the former frames. |
+| The pattern of `TestHookCoversTheGatewaysInTheOffer` | **No, and restored** | It ignored every rule without an IPv4 address. It now ignores only the new one. |
+| The simulator calls `PrepareDevice` on the source | **Easier** | No run now measures the stall of an `Abort` without that call, which a hypervisor written for 0.2.0 does not make. That stall [remains](bugs/abort-waits-for-a-kernel-lock.md), and is now a known issue. Removing the call would bring back failures that depend on the machine's other work. |
+| The Makefile runs `internal/gateway/tcp` and `test/inplace` alone | The assertions are, the load is not | Each package still runs once, with the race detector. [Their failures on saturated cores](racing-unit-tests.md) are avoided, not fixed. |
+| The upload behind heartbeats, the shared queues, the rollback tests, the client's fake timer, the listing's address range | Yes, or stricter | They gain assertions, or only helpers and fixtures changed. |
+
+| New test | Finding |
+| --- | --- |
+| `TestKnownBugProxyThatPassesOnlyTLSDelaysAFailover` | It failed in 100 of 100 runs, because [another fix](bugs/late-redirect-to-a-dead-gateway.md) had ended its bug. It is a regular test now. |
+| `TestKnownBugDescheduledGVisorGuestRetransmitsSmallSegmentsSlowly` | It used a CPU for 1.7 s beside the Linux guests, and now precedes them. |
+| `TestKnownBugLostClientsFillTheSendBufferInAUserNamespace` | No other Go test needs user namespaces. It now skips without them. |
+
+### The deadline of a failed failover
+
+In 0.2.0, docs/client-library.md said "within 30 s of the loss", and docs/guarantees.md 30 s later than without failover. The first page now agrees with the second. Neither version's code keeps the first sentence, so it was not restored: the 30 s begin when the client knows of the loss, and one more search follows them. These are virtual times from a gateway's failure to `gateway_lost`, with the client's fake fleet and a verdict at 3.3 s:
+
+| Client | Without failover | The successors refuse TCP | They accept, and never answer |
+| --- | --- | --- | --- |
+| 0.2.0 without UDP, 20 runs | 4.5 s | | 36.5 s |
+| Present, without UDP, 20 runs | 3.9 s | | 33.9 to 36.6 s |
+| Present, with UDP, 3 runs | 3.5 s | 33.7 s | 34.8 to 35.7 s |
+
+So the present sentence is exceeded too, by up to 2.8 s, as it was in 0.2.0 by 2.0 s. The workloads' checker allows 40 s. That is now a known issue, with `TestKnownBugLastSearchDelaysTheEndOfAFailedFailover`. No fix was tried.
