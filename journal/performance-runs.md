@@ -438,3 +438,32 @@ This is `failures.yaml` of 19bcf43 with a ramp-up of 35 s, 5 s without faults, a
 | Of the hosts | 650; 620; 620 | 619; 621; 603 |
 
 **The goal of no worse than 19bcf43 is missed.** The delay is in the clients' processes: the lag of their own timers is 72 to 86% of the other sessions' p99 in every run, and they take 20 to 48 s more CPU time, while the gateways and hosts take about the same. That is 0.5 to 1.2 ms for each of about 40,000 lost sessions, if all of it falls there. No profile was taken, so the work itself is not identified.
+
+## The cost of all fixes after 0.2.0
+
+f6d57deb and 426b6d1f ran `make bench` in turn, three times each, with `--runs 1 --mix-duration 12s`, on a fresh machine with 32 cores. HAProxy used OpenSSL 3.0. The virtual CPUs waited 54, 103 and 48 s in the first one's runs, and 4, 2 and 323 s in the second's, so differences below about 15% are not resolved.
+
+| | 0.2.0 | With the fixes | HAProxy, in all six |
+| --- | --- | --- | --- |
+| `stall_p99`, ms | 13.4, 10.3, 10.6 | 8.6, 9.3, 10.3 | 205 to 211 |
+| Its worst cell | 18.8, 17.1, 21.2 | 23.3, 18.3, 16.4 | 1,996 to 2,021 |
+| `session_mix`, gateway µs per message | 45.4, 48.5, 47.2 | 45.9, 46.5, 48.4 | 44.5 to 50.2 |
+| `round_trips` per CPU-second | 44,600, 45,700, 48,600 | 52,700, 53,400, 54,700 | 17,300 to 19,900 |
+| `bulk_upload`, Gbit/s per core | 8.1, 7.2, 7.8 | 8.4, 9.0, 8.7 | 6.5 to 7.7 |
+| `bulk_download` | 6.5, 7.2, 7.4 | 7.1, 7.1, 7.2 | 5.6 to 7.2 |
+| `memory`, KiB per session | 11.7, 11.8, 11.7 | 12.6, 12.3, 13.0 | 24.9 |
+| `setup` per CPU-second | 1,095, 1,035, 1,445 | 1,301, 1,490, 1,051 | 999 to 1,470 |
+| `idle_cpu`, % of a core | 9.5, 8.7, 7.8 | 8.3, 8.0, 11.2 | 0.5 |
+| `connect` upload, Gbit/s | 4.1, 3.9, 3.2 | 3.9, 3.7, 4.4 | 3.5 to 5.4 |
+| `connect` download | 5.9, 5.2, 4.0 | 5.1, 6.3, 6.6 | 4.0 to 5.9 |
+| `forward` upload | 6.9, 6.6, 5.1 | 5.8, 6.0, 4.8 | 4.5 to 7.6 |
+| `forward` download | 6.1, 6.4, 4.2 | 6.2, 5.9, 4.0 | 3.6 to 5.6 |
+| `keystroke_p99`, ms | 1.7, 1.3, 3.7 | 1.7, 1.8, 3.9 | 16 to 22 |
+| The bulk transfer beside it, Gbit/s | 5.8, 6.9, 5.3 | 5.7, 4.4, 4.4 | 1.1 to 1.6 |
+| `connect_start`, ms | 15.7, 13.8, 18.3 | 13.5, 14.8, 13.4 | 15.8 to 20.3 |
+| `published_round_trips` | 55,000, 50,400, 36,500 | 43,700, 40,600, 49,300 | 18,000 to 25,200 |
+| `published_bulk_upload` | 9.6, 9.3, 7.2 | 11.3, 11.7, 8.8 | 14.5 to 18.0 |
+| `published_bulk_download` | 10.6, 9.8, 8.6 | 8.8, 10.7, 9.1 | 12.3 to 19.5 |
+| `published_connections` | 5,975, 5,257, 4,395 | 5,336, 5,898, 3,755 | 5,579 to 8,192 |
+
+The one resolved cost is memory: 0.6 to 1.3 KiB for each session. `published_round_trips` had less advantage in every pair of runs (1.9, 1.7 and 2.0 against 2.2, 2.1 and 2.0), and `forward`'s upload and the transfer beside the keystrokes were slower in each. None of the three was traced. `scaling`, `scp`, `published_stall_p99` and the distant rows did not run.
