@@ -68,7 +68,7 @@ func (n *node) renewSignatures(ctx context.Context) error {
 }
 
 // storeRotation signs the trusted CAs while there are several, so that the tokens that name one of them can log in after its retirement.
-// It also stores the rotations of the credentials, which a backup may lack.
+// It also stores the rotations of the credentials, which a backup may lack, and which no removal of a node revokes.
 func (n *node) storeRotation(ctx context.Context) error {
 	rotations, loadErr := pki.LoadRotations(n.config.Credentials)
 	if caPEM := n.credentials.GetRotationCAPEM(); caPEM != nil {
@@ -76,10 +76,13 @@ func (n *node) storeRotation(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		rotations = append(rotations, pki.Rotation{IssuerPin: n.credentials.GetIssuerPin(), CAPEM: string(caPEM), Signed: signed})
+		// The last write of a key prevails.
+		rotations = slices.Insert(rotations, 0, pki.Rotation{IssuerPin: n.credentials.GetIssuerPin(), CAPEM: string(caPEM), Signed: signed})
 	}
 	n.mirror.Read(func(state *directory.State) {
-		rotations = slices.DeleteFunc(rotations, func(rotation pki.Rotation) bool { return state.HasRotation(rotation.IssuerPin, []byte(rotation.CAPEM)) })
+		rotations = slices.DeleteFunc(rotations, func(rotation pki.Rotation) bool {
+			return !rotation.Supersedes(state.GetRotation(rotation.IssuerPin, []byte(rotation.CAPEM)))
+		})
 	})
 	return errors.Join(loadErr, n.mirror.Catalog.WriteEach(ctx, len(rotations), func(transaction *directory.Transaction, index int) error {
 		transaction.SetRotation(rotations[index].IssuerPin, []byte(rotations[index].CAPEM), rotations[index].Signed)

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,11 +17,32 @@ import (
 // A store that is restored from an earlier backup gets them from there.
 const rotationFile = "rotations.json"
 
+// offlineSignerName is the name in the certificates that sign the documents of rotationFile. No node has their keys.
+const offlineSignerName = "ca-rotation"
+
 // Rotation is a signed Authorities with CAPEM, whose signer has a certificate of the CA IssuerPin.
 type Rotation struct {
 	IssuerPin string           `json:"issuer_pin"`
 	CAPEM     string           `json:"ca_pem"`
 	Signed    *ovgatev1.Signed `json:"signed"`
+}
+
+// Supersedes reports whether rotation should replace stored, which is nil or has the same IssuerPin and CAPEM.
+// A client discards the documents of removed nodes, so a valid one of rotationFile replaces that of a node.
+func (rotation Rotation) Supersedes(stored *ovgatev1.Signed) bool {
+	if stored == nil {
+		return true
+	}
+	if hasOfflineSigner(stored) || !hasOfflineSigner(rotation.Signed) {
+		return false
+	}
+	issuer, _ := verifyRotation(rotation.Signed)
+	return issuer != nil
+}
+
+func hasOfflineSigner(signed *ovgatev1.Signed) bool {
+	signer, err := x509.ParseCertificate(signed.GetCertificate())
+	return err == nil && GetIdentity(signer).Name == offlineSignerName
 }
 
 // LoadRotations returns the rotations that directory has.
@@ -54,7 +76,7 @@ func (authority *Authority) recordRotation(directory string) error {
 	if err != nil {
 		return err
 	}
-	files, err := authority.Issue(ovgatev1.Role_ROLE_CONTROL, "ca-rotation")
+	files, err := authority.Issue(ovgatev1.Role_ROLE_CONTROL, offlineSignerName)
 	if err != nil {
 		return err
 	}

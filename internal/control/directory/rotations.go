@@ -16,12 +16,12 @@ func formatRotationKey(issuerPin string, caPEM []byte) string {
 	return fmt.Sprintf("rotations/%s/%x", issuerPin, sha256.Sum256(caPEM))
 }
 
-// HasRotation reports whether a control node with a certificate of the CA issuerPin has signed caPEM.
-func (state *State) HasRotation(issuerPin string, caPEM []byte) bool {
-	return state.GetEntry(formatRotationKey(issuerPin, caPEM)).Record != nil
+// GetRotation returns the Authorities with caPEM whose signer has a certificate of the CA issuerPin, or nil.
+func (state *State) GetRotation(issuerPin string, caPEM []byte) *ovgatev1.Signed {
+	return state.GetEntry(formatRotationKey(issuerPin, caPEM)).Record.GetAuthorities()
 }
 
-// SetRotation stores the signed Authorities that HasRotation looks for.
+// SetRotation stores the signed Authorities that GetRotation returns.
 func (transaction *Transaction) SetRotation(issuerPin string, caPEM []byte, signed *ovgatev1.Signed) {
 	transaction.setRecord(formatRotationKey(issuerPin, caPEM), &ovgatev1.Record{Body: &ovgatev1.Record_Authorities{Authorities: signed}})
 }
