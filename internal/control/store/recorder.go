@@ -30,6 +30,8 @@ type checksumRecorder struct {
 	// Used only by loadBaseline and recordChanges.
 	content contentSum
 	latest  revisionChecksum
+	// needsRewrite is set while a shortage of resources has left the file behind checksums.
+	needsRewrite bool
 
 	// keyCount is the number of keys at the latest revision.
 	keyCount atomic.Int64
@@ -98,7 +100,7 @@ func (r *checksumRecorder) run(ctx context.Context) error {
 
 // recordChanges returns nil when ctx ends, or when a snapshot from the leader has skipped revisions.
 func (r *checksumRecorder) recordChanges(ctx context.Context) error {
-	err := r.rewriteFile()
+	err := r.updateFile(r.rewriteFile)
 	for ticks, isSynced := time.Tick(checksumSyncInterval), true; err == nil; {
 		r.keyCount.Store(int64(len(r.content.hashByKey)))
 		// The index is read first. If the revision is still the latest, a later entry creates the next.
@@ -129,14 +131,26 @@ func (r *checksumRecorder) recordChanges(ctx context.Context) error {
 				added = append(added, r.latest)
 			}
 			r.setChecksums(append(r.getChecksums(), added...))
-			err, isSynced = r.appendToFile(added), false
+			err, isSynced = r.updateFile(func() error { return r.appendToFile(added) }), false
 		case <-ticks:
-			if !isSynced {
+			if !isSynced || r.needsRewrite {
 				err, isSynced = r.syncFile(), true
 			}
 		}
 	}
 	return fmt.Errorf("write checksums: %w", err)
+}
+
+// updateFile calls update. A shortage of resources is no error: later calls rewrite the file instead, until one succeeds.
+func (r *checksumRecorder) updateFile(update func() error) error {
+	if r.needsRewrite {
+		update = r.rewriteFile
+	}
+	err := update()
+	if r.needsRewrite = isResourceShortage(err); r.needsRewrite {
+		return nil
+	}
+	return err
 }
 
 func (r *checksumRecorder) appendToFile(checksums []revisionChecksum) error {
@@ -158,10 +172,10 @@ func (r *checksumRecorder) syncFile() error {
 	checksums := r.getChecksums()
 	firstIndex, _ := findChecksum(checksums, min(r.server.KV().FirstRev(), r.latest.Revision))
 	if firstIndex == 0 {
-		return syncPaths(r.path)
+		return r.updateFile(func() error { return syncPaths(r.path) })
 	}
 	r.setChecksums(slices.Clone(checksums[firstIndex:]))
-	return r.rewriteFile()
+	return r.updateFile(r.rewriteFile)
 }
 
 // verifyListing compares a listing of all keys with the checksum of its revision.
