@@ -20,6 +20,10 @@ func (server *Server) RemoveNode(ctx context.Context, request *ovgatev1.RemoveNo
 	if err := directory.ValidateName("node", request.Name); err != nil {
 		return nil, err
 	}
+	// A forced removal must not wait for a gateway that may be compromised.
+	if !request.Force {
+		server.storeFinalUsage(ctx, request.Name)
+	}
 	limit := time.Now().Truncate(time.Second).Add(time.Second)
 	if err := server.writeParts(ctx, func(transaction *directory.Transaction, partIndex int) (records []audit.Record, isLast bool, err error) {
 		drained := server.findDrainedIncarnations(transaction.State, request.Name)

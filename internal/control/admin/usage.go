@@ -9,6 +9,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
@@ -16,12 +17,15 @@ import (
 // skips its turn after another one's collection from all gateways. So a killed gateway loses the counts of less than three intervals.
 const usageInterval = 15 * time.Second
 
-// collectUsage returns the gateways' batches, and the names of the gateways that did not answer.
-func (server *Server) collectUsage(ctx context.Context, seals bool, tenant string) (batches []*ovgatev1.UsageBatch, failed []string) {
+// finalUsageTimeout bounds the time for which a removal waits for the gateway.
+const finalUsageTimeout = time.Second
+
+// collectUsage returns the batches of the gateways that match, and the names of those that did not answer.
+func (server *Server) collectUsage(ctx context.Context, matches gatewayFilter, seals bool, tenant string) (batches []*ovgatev1.UsageBatch, failed []string) {
 	var sequences map[uint64]uint64
 	server.Mirror.Read(func(state *directory.State) { sequences = state.GetUsageIndex().GetSequences() })
 	var mutex sync.Mutex
-	failed = server.callGateways(ctx, (*ovgatev1.Registration).GetEnforcesPolicy,
+	failed = server.callGateways(ctx, matches,
 		func(ctx context.Context, registration *ovgatev1.Registration, client ovgatev1connect.GatewayServiceClient) error {
 			response, err := client.CollectUsage(ctx, &ovgatev1.CollectUsageRequest{
 				Incarnation: registration.Incarnation, StoredSequence: sequences[registration.Incarnation], Seals: seals, Tenant: tenant,
@@ -42,7 +46,7 @@ func (server *Server) RunUsageCollection(ctx context.Context) {
 		if _, err := server.Mirror.CheckQuorum(); err != nil || time.Since(collectedAt).Abs() < usageInterval {
 			continue
 		}
-		batches, failed := server.collectUsage(ctx, true, "") // A gateway keeps its counts until the store has them.
+		batches, failed := server.collectUsage(ctx, (*ovgatev1.Registration).GetEnforcesPolicy, true, "") // A gateway keeps its counts until the store has them.
 		if len(batches) == 0 {
 			continue
 		}
@@ -55,13 +59,38 @@ func (server *Server) RunUsageCollection(ctx context.Context) {
 	}
 }
 
+// storeFinalUsage stores the usage of the named gateway's drained incarnations, which cannot report it after their removal.
+// A failure is only logged, so that no gateway can prevent its removal.
+func (server *Server) storeFinalUsage(ctx context.Context, name string) {
+	collectionContext, cancel := context.WithTimeout(ctx, finalUsageTimeout)
+	defer cancel()
+	var drained map[model.IncarnationID]bool
+	server.Mirror.Read(func(state *directory.State) { drained = server.findDrainedIncarnations(state, name) })
+	isDrained := func(registration *ovgatev1.Registration) bool {
+		return registration.EnforcesPolicy && drained[model.IncarnationID(registration.Incarnation)]
+	}
+	// A gateway seals its current counts only once the store has its previous batch.
+	for range 2 {
+		batches, _ := server.collectUsage(collectionContext, isDrained, true, "")
+		if len(batches) == 0 {
+			return
+		}
+		if err := server.Mirror.Reports.Write(ctx, func(transaction *directory.Transaction) error {
+			return transaction.AddUsage(batches, false, time.Now())
+		}); err != nil {
+			server.Logger.Warn("usage not stored before the removal", "gateway", name, "error", err)
+			return
+		}
+	}
+}
+
 // GetUsage implements AdminService.
 func (server *Server) GetUsage(ctx context.Context, request *ovgatev1.GetUsageRequest) (*ovgatev1.GetUsageResponse, error) {
 	tenant, err := getCaller(ctx).SelectTenant(request.Tenant)
 	if err != nil {
 		return nil, err
 	}
-	unstored, failed := server.collectUsage(ctx, false, tenant)
+	unstored, failed := server.collectUsage(ctx, (*ovgatev1.Registration).GetEnforcesPolicy, false, tenant)
 	// A gateway omits the batches that another control node has stored meanwhile.
 	if err := server.Mirror.Synchronize(ctx); err != nil {
 		return nil, err
