@@ -29,6 +29,7 @@ func (attached *Attachment) trackGatewayReplayLocked(key conntrack.Key, inbound 
 	segment := describeSegment(&inbound.Packet)
 	attached.connections.TrackGatewayReplay(key, &segment, inbound.mark)
 	attached.countReplaySizeLocked()
+	attached.requestQueriesLocked()
 }
 
 // trackGuestReplay precedes the packet's transmission, so that no gateway acknowledges a byte without a copy.

@@ -71,6 +71,10 @@ func (table *Table) TrackGatewayReplay(key Key, segment *replay.Segment, mark tu
 	default:
 		// One of the two is from an earlier connection. Without a further claim, the new record grants nothing.
 		table.addReplay(key, replay.NewFromSegment(segment))
+		if record != nil && table.fences[key].isVerified {
+			// The segment may only be late. The holder has had its grant, and claims again only if it is asked.
+			table.openInquiry(key)
+		}
 	}
 }
 

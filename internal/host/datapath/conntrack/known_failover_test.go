@@ -3,10 +3,11 @@ package conntrack
 import (
 	"testing"
 
+	"github.com/ovgate/ovgate/internal/host/datapath/replay"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
-// docs/known-issues.md has this bug, so the test expects the wrong result.
+// docs/known-issues.md has these bugs, so each test expects the wrong result.
 
 // The session has moved during the pause. The destination has only the offer's connections, since the source sends no replay records.
 func TestKnownBugDestinationWithoutTheSourcesRecordsRefusesAMovedSession(t *testing.T) {
@@ -24,5 +25,15 @@ func TestKnownBugDestinationWithoutTheSourcesRecordsRefusesAMovedSession(t *test
 		if (result.Outcome == model.ClaimFenceLost) != hasCrashed {
 			t.Errorf("the outcome is %v while hasCrashed is %t, expected ClaimFenceLost only after the crash; if the bug is fixed, update the known issues", result.Outcome, hasCrashed)
 		}
+	}
+}
+
+// The client has read nothing from 1000 on.
+func TestKnownBugLateSegmentDiscardsUnconfirmedBytes(t *testing.T) {
+	table := newFailoverTable()
+	table.trackMarkedAck(replay.MaxSize + 1)
+	table.answerQueries()
+	if outcome := table.queryRecord().Outcome; outcome != model.FailoverDataLost {
+		t.Errorf("the outcome is %d, expected %d; if the bug is fixed, update the known issues", outcome, model.FailoverDataLost)
 	}
 }
