@@ -21,4 +21,4 @@ No trace of the lock was taken. A test shows that a prepared resume succeeds on 
 
 `Abort` still took the lock, until [the source could call `PrepareDevice` too](bugs/abort-waits-for-a-kernel-lock.md).
 
-**What remains.** A device given by name waits in `Resume`, and in `Pause`, which closes its last descriptor. A QEMU follower whose last check of its devices is older than 500 ms reads `fdinfo`, which also takes the lock. A prepared descriptor whose device is deleted, and which is then attached to another, is not configured again.
+**What remains.** A device given by name waits in `Resume`, and in `Pause`, which closes its last descriptor. A QEMU follower whose last check of its devices is older than 500 ms reads `fdinfo`, which also takes the lock, and [its guest's packets wait for that](bugs/device-check-stalls-the-host.md). A prepared descriptor whose device is deleted, and which is then attached to another, is not configured again.

@@ -193,6 +193,8 @@ func (attached *Attachment) openBypass() {
 		return
 	}
 	port, err := attached.openFastPort(device.Device)
+	// AllowsBypass may block, and the tunnel's goroutine needs both mutexes.
+	conditions := bypassConditions{device.AllowsBypass(), device.GetGuestMAC()}
 	attached.deliveryMutex.Lock()
 	defer attached.deliveryMutex.Unlock()
 	attached.mutex.Lock()
@@ -200,7 +202,7 @@ func (attached *Attachment) openBypass() {
 	switch isConnected := attached.device == Device(device); {
 	case isConnected && err == nil:
 		attached.bypass = bypass{device: device.Device, port: port, flows: map[model.ConnectionKey]*flow{}, routedGateways: map[model.IncarnationID]bool{}}
-		attached.bypass.bypassConditions = bypassConditions{device.AllowsBypass(), device.GetGuestMAC()}
+		attached.bypass.bypassConditions = conditions
 	case isConnected:
 		attached.bypass = bypass{device: device.Device}
 		attached.plane.Logger.Warn("VM without fast path", "vm", attached.vm.ID, "error", err)

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// AllowsBypass reports whether the kernel may now exchange frames with the guest in place of Write and the reader. It does not block.
+// AllowsBypass reports whether the kernel may now exchange frames with the guest in place of Write and the reader. It may wait for the kernel's RTNL lock.
 func (device *Device) AllowsBypass() bool {
 	exists := false
 	_ = device.raw.Control(func(descriptor uintptr) { exists = probeDevice(int(descriptor)) != unix.EBADFD })

@@ -40,8 +40,9 @@ type Config struct {
 	// accepted with any destination MAC address, such as that of the provider's router.
 	IsRedirected bool
 	// ReachesGuest, unless it is nil, is asked for each batch toward the guest. The batch is dropped
-	// if it returns false, since the device may then lead to another guest.
-	ReachesGuest func() bool
+	// if it returns false, since the device may then lead to another guest. Without mayBlock it
+	// may return isKnown as false. The batch then waits for a call with mayBlock on another goroutine.
+	ReachesGuest func(mayBlock bool) (reachesGuest, isKnown bool)
 	// AllowsBypass reports whether the frames of a redirected device may skip ReachesGuest and the device's qdisc.
 	AllowsBypass func() bool
 }
@@ -54,11 +55,12 @@ type Device struct {
 	neighbor     neighbor
 	router       netip.Addr
 	isRedirected bool
-	reachesGuest func() bool
+	reachesGuest func(mayBlock bool) (reachesGuest, isKnown bool)
 	allowsBypass func() bool
 	// readerDone is closed when the goroutine of StartReading has returned. It is nil before StartReading.
 	readerDone chan struct{}
 	writer     writer
+	backlog    backlog
 }
 
 // Setup describes a configured descriptor. Every ioctl of a TAP device takes the kernel's RTNL lock, which the
@@ -128,8 +130,6 @@ func (device *Device) getOwnMAC() [6]byte {
 	}
 	return RouterMAC
 }
-
-func (device *Device) isDetached() bool { return device.reachesGuest != nil && !device.reachesGuest() }
 
 func openDescriptor(config Config) (descriptor int, err error) {
 	if config.File != nil {

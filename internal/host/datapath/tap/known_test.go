@@ -3,6 +3,7 @@ package tap
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 // docs/known-issues.md has these bugs, so each test expects the wrong result.
@@ -27,4 +28,14 @@ func TestKnownBugMovedAddressIsFoundAfterSeveralRetransmissions(t *testing.T) {
 		}
 	}
 	guest.expectDelivery(guest.accepting, 2)
+}
+
+func TestKnownBugGuestReceivesNothingDuringASlowCheck(t *testing.T) {
+	runWithSlowCheck(t, func(device *slowCheckDevice) {
+		device.writeNumberedPacket(1, 64)
+		time.Sleep(3 * time.Second)
+		device.requirePackets() // If the bug is fixed, update the known issues.
+		device.results <- true
+		device.requirePackets(1)
+	})
 }

@@ -80,8 +80,9 @@ func (device *Device) Drain(handler Handler) {
 	})
 }
 
-// Close passes the frames that are still queued to the handler, and closes the descriptor.
+// Close passes the frames that are still queued to the handler, and closes the descriptor. It discards the backlog.
 func (device *Device) Close() error {
+	device.backlog.close()
 	if device.readerDone != nil {
 		_ = device.file.SetReadDeadline(time.Unix(0, 1))
 		<-device.readerDone

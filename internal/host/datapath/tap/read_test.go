@@ -83,7 +83,7 @@ func TestDetachedDevicePassesNoFrame(t *testing.T) {
 	ip := header.IPv4(make([]byte, header.IPv4MinimumSize+header.TCPMinimumSize))
 	ip.Encode(&header.IPv4Fields{TotalLength: uint16(len(ip)), Protocol: unix.IPPROTO_ICMP})
 	for _, reachesGuest := range []bool{false, true} {
-		device.reachesGuest = func() bool { return reachesGuest }
+		device.reachesGuest = func(bool) (bool, bool) { return reachesGuest, true }
 		if _, err := unix.Write(pair[1], newFrame(RouterMAC, guestMAC, []byte{8, 0}, ip)); err != nil {
 			t.Fatal(err)
 		}

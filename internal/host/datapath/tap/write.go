@@ -25,10 +25,15 @@ type writer struct {
 
 // Write gives one or more packets, which have passed packet.Parse, to the guest and returns how many the device
 // refused. Consecutive segments of a connection become one frame. Calls must not be concurrent.
+// It does not block or retain packets. The result includes those of earlier calls that have failed in the backlog.
 func (device *Device) Write(packets [][]byte) (failedCount int) {
-	if device.isDetached() {
-		return len(packets)
+	if device.reachesGuest != nil {
+		return device.writeOrQueue(packets)
 	}
+	return device.writeBatch(packets)
+}
+
+func (device *Device) writeBatch(packets [][]byte) (failedCount int) {
 	device.writer.packets, device.writer.failedCount = packets, 0
 	err := device.raw.Control(device.writer.writeFunc)
 	device.writer.packets = nil

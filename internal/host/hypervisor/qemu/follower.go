@@ -209,7 +209,7 @@ func (f *Follower) activateLocked(trigger string) error {
 		return nil
 	}
 	mac, _ := net.ParseMAC(f.record.Process.Mac) // A domain without an interface has none.
-	port := tap.Config{File: f.link.File, Setup: f.link.Setup, MAC: mac, IsRedirected: true, ReachesGuest: f.holdsDevices, AllowsBypass: f.newBypassCheckLocked()}
+	port := tap.Config{File: f.link.File, Setup: f.link.Setup, MAC: mac, IsRedirected: true, ReachesGuest: f.checkHeldDevices, AllowsBypass: f.newBypassCheckLocked()}
 	if err := f.agent.ConnectVM("activate_"+trigger, f.record.Vm, port, f.describeGuestLocked(), func(table *placement.Table, now time.Time) error {
 		table.SetWithdrawnEpoch(f.ID, model.Epoch(f.record.WithdrawnEpoch))
 		table.SetRestoredEpoch(f.ID, model.Epoch(f.record.RestoredEpoch))

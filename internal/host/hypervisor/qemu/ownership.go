@@ -61,14 +61,23 @@ func (list *deviceList) isHeld(comparesNames bool) bool {
 	return len(list.devices) > 0
 }
 
-// holdsDevices reports whether frames may pass between the agent and the connected devices. It takes no lock.
+// holdsDevices reports whether frames may pass between the agent and the connected devices. It takes no mutex, but may wait for the kernel's RTNL lock.
 func (f *Follower) holdsDevices() bool {
+	isHeld, _ := f.checkHeldDevices(true)
+	return isHeld
+}
+
+// checkHeldDevices is holdsDevices as tap.Config.ReachesGuest. Without mayBlock it has no result while a comparison of names is due.
+func (f *Follower) checkHeldDevices(mayBlock bool) (isHeld, isKnown bool) {
 	list := f.devices.Load()
-	isHeld := list.isHeld(time.Since(list.checkedAt) > maxDeviceCheckAge)
-	if !isHeld && len(list.devices) > 0 {
+	comparesNames := len(list.devices) > 0 && time.Since(list.checkedAt) > maxDeviceCheckAge
+	if comparesNames && !mayBlock {
+		return false, false
+	}
+	if isHeld = list.isHeld(comparesNames); !isHeld && len(list.devices) > 0 {
 		f.deviceSignal.Notify()
 	}
-	return isHeld
+	return isHeld, true
 }
 
 // newBypassCheckLocked returns tap.Config.AllowsBypass. A persistent device may lead to another guest at any time, so it needs a check for each batch.
