@@ -19,3 +19,5 @@
 **What remains.** The packets of each guest whose comparison is old still wait for the lock, and a busy lock makes that true of all QEMU and libvirt guests of the host. So the measured gaps remain for them. The host stays heard, and its VMs of the API are served. A cure needs a proof without that lock that a descriptor still has the same device.
 
 **Tests.** `backlog_test.go` and `TestKnownBugGuestReceivesNothingDuringASlowCheck` in `internal/host/datapath/tap`, and `TestCheckThatMayNotBlockComparesNoNames` in `internal/host/hypervisor/qemu`. They inject the delay, because the lock is shared by the whole machine. The stall was not measured again under real contention.
+
+In a build whose comparison blocked for 3.8 s, three times, the host was `host_silent` each time with the check on the tunnel's goroutine. With the backlog its sessions were `guest_unresponsive`. In both builds an interactive and a bulk session continued within about 0.2 s of the check's end. `TestGuest`, `TestReusedDevice`, `TestFastPath` and `TestFailoverThroughQEMUMigrations` passed once in a build that sent every batch through the backlog.
