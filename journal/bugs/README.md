@@ -57,6 +57,7 @@
 | [connect-takes-silence-for-a-close.md](connect-takes-silence-for-a-close.md) | `connect` reset a half-closed guest that still read, and exited with 0 |
 | [connection-after-qemu-offer.md](connection-after-qemu-offer.md) | A QEMU guest kept a dead gateway's connection that was opened after the offer |
 | [consent-outlasts-id-token.md](consent-outlasts-id-token.md) | A browser login fails if the consent page outlasts the ID token |
+| [control-node-exits-without-descriptors.md](control-node-exits-without-descriptors.md) | A control node exited at its first lack of descriptors |
 | [control-path-too-long.md](control-path-too-long.md) | The scoped `ControlPath` could be too long |
 | [cookie-request-before-unread-abort.md](cookie-request-before-unread-abort.md) | A request is read twice before the agent has read the guest's abort |
 | [cookie-request-repeats.md](cookie-request-repeats.md) | A guest with SYN cookies read one request several times |
@@ -85,6 +86,7 @@
 | [deletions-ignore-tenant-flag.md](deletions-ignore-tenant-flag.md) | Two deletions ignored an operator's `--tenant` |
 | [descendants-behind-deleted-token.md](descendants-behind-deleted-token.md) | `token delete` did not list a token that descended through a deleted one |
 | [descriptor-shortage-refuses-a-resume.md](descriptor-shortage-refuses-a-resume.md) | An agent that is short of descriptors refuses a valid `Resume` as `invalid_argument` |
+| [device-check-stalls-the-host.md](device-check-stalls-the-host.md) | One guest's device check stalled every session of its host |
 | [device-login-ends-at-failed-poll.md](device-login-ends-at-failed-poll.md) | One failed poll ends a device login |
 | [device-login-without-pkce.md](device-login-without-pkce.md) | A device login fails if the provider enforces PKCE |
 | [dial-returns-to-dead-offer.md](dial-returns-to-dead-offer.md) | A dial spent its time on a dead gateway with void tickets |
@@ -217,6 +219,7 @@
 | [late-checksums-verify-nothing.md](late-checksums-verify-nothing.md) | A member installs a damaged Raft snapshot while the sender's disk is slow |
 | [late-confirmations.md](late-confirmations.md) | Hosts that answered over 1 s late prevented a verdict |
 | [late-first-reply-has-no-copy.md](late-first-reply-has-no-copy.md) | A lost first reply waited 3 s if it followed a cookie's handshake by two minutes |
+| [late-packet-ends-failover.md](late-packet-ends-failover.md) | One late packet ended a session's failover for good |
 | [late-read-reported-as-pacing-delay.md](late-read-reported-as-pacing-delay.md) | A gateway that waited for a CPU reported a pacing delay that the guest did not have |
 | [late-redirect-to-a-dead-gateway.md](late-redirect-to-a-dead-gateway.md) | A late Redirect to a dead gateway delays the failover by 4 to 13 s, and can lose the session |
 | [late-registration-delays-verdict.md](late-registration-delays-verdict.md) | A late registration delayed a verdict |
@@ -344,12 +347,14 @@
 | [reload-after-host-stop.md](reload-after-host-stop.md) | A reload failed, and blamed the firewall, if a host had just stopped |
 | [reload-loads-expired-certificate.md](reload-loads-expired-certificate.md) | A reload served a certificate that the running process had refused |
 | [removal-exceeds-one-transaction.md](removal-exceeds-one-transaction.md) | A gateway that had restarted often could not be revoked |
+| [removal-loses-usage.md](removal-loses-usage.md) | `node remove` of a drained gateway lost its last usage |
 | [removal-of-a-migration-source.md](removal-of-a-migration-source.md) | A plain removal revoked the owner of a paused VM |
 | [removal-of-former-control-loses-migrations.md](removal-of-former-control-loses-migrations.md) | After a restore on new control nodes, the removal of the old ones leaves migrated VMs unreachable |
 | [removal-takes-the-majority.md](removal-takes-the-majority.md) | A forced removal took the store's majority away |
 | [removed-control-node-stays-in-use.md](removed-control-node-stays-in-use.md) | A removed control node of an external etcd stayed in use |
 | [removed-gateway-takes-a-failover.md](removed-gateway-takes-a-failover.md) | The key of a removed gateway can take a client's stream in a failover or a search |
 | [removed-node-still-writes.md](removed-node-still-writes.md) | A removed gateway registered again |
+| [removed-signer-strands-session.md](removed-signer-strands-session.md) | After a replacement of the CA and the removal of two nodes, an open session verified no gateway and no verdict |
 | [reordered-syns.md](reordered-syns.md) | Reordered SYNs stalled a handshake with an idle Linux listener |
 | [reordering-collapses-uploads.md](reordering-collapses-uploads.md) | Reordering collapsed the gateway's congestion window |
 | [repair-sample-discarded.md](repair-sample-discarded.md) | BBR kept its low rate after a repair |
@@ -373,6 +378,7 @@
 | [restarted-witnesses-delay-a-reset.md](restarted-witnesses-delay-a-reset.md) | Restarted witnesses delayed a reset by a second each |
 | [restore-applies-old-suspensions-and-drains.md](restore-applies-old-suspensions-and-drains.md) | A restore or an old disk ends sessions by a suspension or drain that was undone since |
 | [restore-blocks-failover-in-newer-overlay.md](restore-blocks-failover-in-newer-overlay.md) | After a restore, sessions in an overlay that the backup lacks cannot fail over or move |
+| [restore-during-migration-pause.md](restore-during-migration-pause.md) | After a restore, a VM in a migration's pause keeps the backup's host |
 | [restore-ends-first-run.md](restore-ends-first-run.md) | A restore ended the first run of a domain that had migrated |
 | [restore-ends-idle-arrival.md](restore-ends-idle-arrival.md) | A restore can end the run of an unfinished migration |
 | [restore-forgets-a-renewed-host.md](restore-forgets-a-renewed-host.md) | After a restore, another tenant gets the VNI of a running VM |
