@@ -467,3 +467,24 @@ f6d57deb and 426b6d1f ran `make bench` in turn, three times each, with `--runs 1
 | `published_connections` | 5,975, 5,257, 4,395 | 5,336, 5,898, 3,755 | 5,579 to 8,192 |
 
 The one resolved cost is memory: 0.6 to 1.3 KiB for each session. `published_round_trips` had less advantage in every pair of runs (1.9, 1.7 and 2.0 against 2.2, 2.1 and 2.0), and `forward`'s upload and the transfer beside the keystrokes were slower in each. None of the three was traced. `scaling`, `scp`, `published_stall_p99` and the distant rows did not run.
+
+### storm.yaml
+
+Two series of three runs of each version, in turn, each version with its own simulator. The first had 5c714ab4. Its worst phase had a stall p99 of 6.4, 5.2 and 6.5 ms, against 5.1, 5.2 and 5.2 in 0.2.0, and all six runs passed. The second had d1064153:
+
+| | 0.2.0 | With the fixes |
+| --- | --- | --- |
+| Virtual CPUs' wait, s | 2,390; 2; 3 | 9; 2; 3 |
+| Result | **fail**; pass; pass | pass; pass; pass |
+| 200 migrations a minute: stall p99, ms | Not kept; 2.6; 2.4 | 6.0; 4.3; 2.7 |
+| Hot VMs' p99 | Unbounded; 33; 35 | 36; 46; 53 |
+| 2,000 a minute: stall p99, ms | Not kept; 4.7; 5.3 | 5.9; 5.6; 4.5 |
+| Hot VMs' p99 | Unbounded; 52; 35 | 46; 84; 44 |
+| Longest stall | Unbounded; 68; 49 | 58; 88; 61 |
+| Gateway µs per message | 112; 72.2; 73.2 | 75.2; 73.4; 75.5 |
+| Hosts' µs per message | 192; 76.8; 78.5 | 81.7; 77.4; 81.0 |
+| Gateway memory per session, KiB | 30.8; 15.7; 15.9 | 17.0; 17.0; 17.1 |
+
+The first run of 0.2.0 lacked CPU time and collapsed: its check counted 50,684 silent hangs, and 1.3 GB as wrong bytes. That version's check counts bytes that have not arrived by its end as wrong too, and we kept no log that tells which these were. No run of the new version was that short of CPU time, so this is no comparison under overload.
+
+With their CPUs, the fixes cost 1.2 KiB for each session and about 3% more CPU time. The stall's p99 is higher in most pairs of both series, by up to 1.3 ms at 2,000 migrations a minute and 3.4 ms at 200. It is not traced. The medians are equal, at 0.6 to 0.7 ms.
