@@ -28,10 +28,10 @@ Rule 2 alone caused no false reset. But it needs a guest's clock that does not g
 
 **Fix for the new process.** [The agent states it](new-process-splices-a-stream.md).
 
-**Fix for `loadvm`, in part.** The agent cannot state it: the command gives only `STOP` and `RESUME`, and after `stop` no event at all. So the gateway asks, and accepts only a proof. After a pause on one host, each connection sends one byte from before SND.UNA, unless its repair does, and continues without waiting. An ACK resets the session if all of these hold:
+**Fix for `loadvm`, in part.** The agent cannot state it: the command gives only `STOP` and `RESUME`, and after `stop` no event at all. So the gateway asks, and accepts only a proof. After a pause on one host, each connection sends one byte from before the start of its stream, in its repair's first probe if it has one, and continues without waiting. An ACK resets the session if all of these hold:
 
 1. It has the pause's epoch, and nothing with that epoch, or since the resume, has advanced the connection. So the agent has read it after all known progress, however late the network delivers it.
-2. It has a D-SACK block of one byte. So it answers a probe, and is no older ACK that later segments have overtaken in the guest.
+2. The probe has been sent, and its byte is the ACK's D-SACK block. So it answers this pause's probe, and is no older ACK that later segments have overtaken in the guest.
 3. Its acknowledgment number or its echo is behind, or its sequence number is. The last counts only if this gateway has sent every window of the connection, and none was zero or has lowered the edge.
 
 No rule uses a clock or a count of attempts. In doubt the session continues, as it did before.
@@ -49,6 +49,6 @@ None of these was built.
 
 **Cost.** One probe and its answer for each connection to a Linux guest after a pause on one host, and three comparisons for each outgoing ACK. A migration gets no probe.
 
-**What remains.** A copy that has lost input marks no answer with a D-SACK block. One that writes beyond its lost output before the probe arrives ends the check. The probe is not repeated. A pause under an offer names the destination, and begins no check.
+**What remains.** A copy that has lost input marks no answer with a D-SACK block. One that writes beyond its lost output before the probe arrives ends the check. The probe is not repeated, and [some sessions get none](late-probe-answer-resets-a-session.md). A pause under an offer names the destination, and begins no check.
 
 **Tests.** `tcp.TestOnlyTheAnswerOfAnEarlierCopyProvesARestore`, `TestProgressAfterAResumeEndsTheRestoreCheck`, `TestRestoreProbePrecedesTheAckOfAResume` and `loop.TestOnlyAnAnswerFromAfterASuspensionShowsARestore`. `loop.TestKnownBugRestoreOnTheSameHostContinuesASession` and `tcp.TestKnownBugRewrittenOutputEndsTheRestoreCheck` show what remains.

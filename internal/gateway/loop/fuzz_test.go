@@ -40,6 +40,7 @@ type fuzzPeer struct {
 	written []byte
 	// firstSequence is the sequence number of written[0].
 	firstSequence uint32
+	synOptions    []byte
 	endCount      int
 	isFenced      bool
 }

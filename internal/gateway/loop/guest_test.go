@@ -63,7 +63,7 @@ func (peer *fuzzPeer) receiveSegment(segment header.TCP) []byte {
 	case segment.Flags() == header.TCPFlagSyn:
 		peer.written = nil
 		peer.firstSequence = segment.SequenceNumber() + 1
-		return encodeGuestDatagram(segment.SourcePort(), header.TCPFlagSyn|header.TCPFlagAck, 0, peer.firstSequence)
+		return appendOptions(encodeGuestDatagram(segment.SourcePort(), header.TCPFlagSyn|header.TCPFlagAck, 0, peer.firstSequence), peer.synOptions)
 	case len(segment.Payload()) > 0 && oldSize >= 0:
 		peer.written = append(peer.written, segment.Payload()[min(oldSize, len(segment.Payload())):]...)
 		return encodeGuestDatagram(segment.SourcePort(), header.TCPFlagAck, 1, peer.firstSequence+uint32(len(peer.written)))

@@ -87,7 +87,7 @@ func (r *route) recordSuspension(next model.Location) {
 
 func (leg *guestLeg) setSuspendedEpoch(epoch model.Epoch) {
 	if leg.suspendedEpoch = epoch; leg.conn != nil {
-		leg.conn.SetRestoreProbe(epoch != 0)
+		leg.conn.SetRestoreProbe(epoch)
 	}
 }
 
@@ -161,6 +161,7 @@ func (leg *guestLeg) admitSegment(run guestRun, inner *packet.Packet) bool {
 	isAtLocation, precedesLocation := run.host == leg.route.location.Host.Endpoint, run.epoch < leg.route.location.Epoch
 	if isAtLocation && run.epoch == 0 {
 		run.epoch = leg.route.location.Epoch // An agent sends a guest's queued packets before it has the epoch.
+		leg.setSuspendedEpoch(0)             // Such a packet has no order with those from before a pause.
 	}
 	// A host's own segments may be reordered, and so may those of a handoff's source.
 	mayBeReordered := run.host == progress.host || run.epoch != 0 && run.epoch <= progress.epoch && run.epoch+1 >= progress.epoch

@@ -29,10 +29,11 @@ type migratingGuest struct {
 	source, destination model.Host
 }
 
-func startMigratingGuest(t *testing.T) migratingGuest {
+func startMigratingGuest(t *testing.T, synOptions ...byte) migratingGuest {
 	guest := migratingGuest{fuzzLoop: newFuzzLoop(t), destination: model.Host{Name: "destination", Endpoint: netip.MustParseAddrPort("127.0.0.1:9")}}
 	guest.config.Gateway = chainPeer{guest.peer}
 	guest.relay, _ = guest.startSession(t)
+	guest.peer.synOptions = synOptions
 	guest.answerPackets()
 	guest.leg = guest.relay.guest
 	guest.leg.route.location.Host.Name = "source"
@@ -317,11 +318,17 @@ func TestAckFromBeforeTheLocationFailsNoCheck(t *testing.T) {
 	}
 }
 
-// sendProbeAnswer sends an ACK with a D-SACK block of one byte.
+// sendProbeAnswer sends an ACK whose D-SACK block is the byte of the probe for epoch 2.
 func (guest migratingGuest) sendProbeAnswer(epoch model.Epoch, receivedSize int) {
 	first := guest.peer.firstSequence
 	datagram := encodeGuestDatagram(guest.leg.connection.GatewayPort, header.TCPFlagAck, 1, first+uint32(receivedSize))
-	datagram = binary.BigEndian.AppendUint64(append(datagram, header.TCPOptionNOP, header.TCPOptionNOP, header.TCPOptionSACK, 10), uint64(first-2)<<32|uint64(first-1))
+	block := binary.BigEndian.AppendUint64([]byte{header.TCPOptionNOP, header.TCPOptionNOP, header.TCPOptionSACK, 10}, uint64(first-22)<<32|uint64(first-21))
+	guest.sendDatagram(guest.source, epoch, appendOptions(datagram, block))
+}
+
+// appendOptions takes a result of encodeGuestDatagram.
+func appendOptions(datagram, options []byte) []byte {
+	datagram = append(datagram, options...)
 	inner := header.IPv4(datagram[tunnel.HeaderSize:])
 	inner.SetTotalLength(uint16(len(inner)))
 	inner.SetChecksum(0)
@@ -330,7 +337,7 @@ func (guest migratingGuest) sendProbeAnswer(epoch model.Epoch, receivedSize int)
 	segment.SetDataOffset(uint8(len(segment)))
 	segment.SetChecksum(0)
 	segment.SetChecksum(^segment.CalculateChecksum(header.PseudoHeaderChecksum(header.TCPProtocolNumber, inner.SourceAddress(), inner.DestinationAddress(), uint16(len(segment)))))
-	guest.sendDatagram(guest.source, epoch, datagram)
+	return datagram
 }
 
 func TestOnlyAnAnswerFromAfterASuspensionShowsARestore(t *testing.T) {
@@ -339,6 +346,7 @@ func TestOnlyAnAnswerFromAfterASuspensionShowsARestore(t *testing.T) {
 	announce := func(epoch model.Epoch, state model.State) step {
 		return func(guest migratingGuest) {
 			guest.moveRoute(guest.leg.route, model.Location{VM: fuzzHeader.VM, Epoch: epoch, State: state, Host: guest.source, Source: guest.source.Name})
+			guest.leg.conn.Transmit(tcp.Allowance{DataSize: 100})
 		}
 	}
 	answer := func(epoch model.Epoch, receivedSize int) step {
@@ -357,9 +365,10 @@ func TestOnlyAnAnswerFromAfterASuspensionShowsARestore(t *testing.T) {
 		"progress with the former epoch":    {[]step{pause, resume, answer(1, size), answer(2, 0)}, true},
 		"progress with a later epoch":       {[]step{pause, resume, answer(3, size), answer(2, 0)}, true},
 		"later location":                    {[]step{answer(1, size), pause, announce(3, model.StateRunning), answer(2, 0)}, true},
+		"answer without an epoch":           {[]step{answer(1, size), pause, resume, answer(0, 0), answer(2, 0)}, true},
 		"no pause":                          {[]step{answer(1, size), resume, answer(2, 0)}, true},
 	} {
-		guest := startMigratingGuest(t)
+		guest := startMigratingGuest(t, header.TCPOptionNOP, header.TCPOptionNOP, header.TCPOptionSACKPermitted, 2)
 		guest.leg.Write([]byte("up"))
 		guest.answerPackets()
 		guest.leg.Write([]byte("load"))

@@ -76,7 +76,7 @@ func (w *guestWrite) addSegment(in *incoming, receive *receiver, edge seqnum.Val
 // openGuestWrite takes the guest's SYN-ACK.
 func (c *Conn) openGuestWrite(in *incoming, options header.TCPSynOptions) {
 	c.write = guestWrite{start: in.sequence + 1, runStart: in.sequence + 1, mss: seqnum.Size(c.send.mss), timestamp: options.TSVal}
-	c.lineage.isWindowUnshrunk = true
+	c.lineage.isWindowUnshrunk, c.lineage.hasSeenHandshake = true, true
 	// Linux puts the window scale last. The BSDs, macOS and Windows, whose persist timers differ, do not.
 	c.isGuestLinux = options.WS < 0 || in.options[len(in.options)-header.TCPOptionWSLength] == header.TCPOptionWS
 }

@@ -49,7 +49,12 @@ type lineage struct {
 	isProbeDue                    bool
 	attemptCount                  uint8
 	// isWindowUnshrunk is set while this Conn has sent every window of the connection, and none was zero or has lowered the edge.
-	isWindowUnshrunk, isRestoreProbeDue bool
+	isWindowUnshrunk bool
+	// hasSeenHandshake means that sender.acknowledgedCount covers the whole stream.
+	hasSeenHandshake bool
+	// restoreProbeOffset is the distance from the byte of the last pause's probe to the start of the stream.
+	restoreProbeOffset                    uint16
+	isRestoreProbeDue, isRestoreProbeSent bool
 	// probeAt is the time of the check's next attempt. It is 0 while the owner has paused the connection.
 	probeAt time.Duration
 }

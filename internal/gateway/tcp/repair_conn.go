@@ -256,6 +256,10 @@ func (c *Conn) advanceTimestamp(now time.Duration) uint32 {
 }
 
 func (c *Conn) emitRepairProbe(size int, now time.Duration) {
+	if size == 1 && c.canSendRestoreProbe(c.getAcknowledgment(true, now)) {
+		c.emitRestoreProbe(nil, now)
+		return
+	}
 	c.emitProbe(1+seqnum.Value(size), size, now)
 }
 

@@ -1,10 +1,13 @@
 package tcp
 
 import (
+	"encoding/binary"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+
+	"github.com/ovgate/ovgate/internal/model"
 )
 
 // QEMU's loadvm looks like a pause. So after a pause on one host, the connection sends one probe, and continues without
@@ -23,20 +26,48 @@ const (
 	RestoreProven
 )
 
-// SetRestoreProbe requests a probe after the next Resume, or cancels it. Only Linux with SACK marks its answer.
-func (c *Conn) SetRestoreProbe(isDue bool) {
-	c.lineage.isRestoreProbeDue = isDue && c.hasSACK && c.isGuestLinux && !c.send.isUnconfirmed
+// restoreProbeCycle is the number of epochs after which a probe's byte is used again.
+const restoreProbeCycle = 4096
+
+// SetRestoreProbe requests a probe after the Resume of the pause with epoch, or cancels it if that is 0. Only Linux with SACK marks its answer.
+//
+// The probe's byte precedes the stream by more than sender.acknowledgedTail, so no segment with another purpose can have contained it.
+func (c *Conn) SetRestoreProbe(epoch model.Epoch) {
+	l := &c.lineage
+	l.isRestoreProbeDue = epoch != 0 && l.hasSeenHandshake && c.hasSACK && c.isGuestLinux && !c.send.isUnconfirmed
+	l.isRestoreProbeSent, l.restoreProbeOffset = false, uint16(AcknowledgedTailSize)+1+uint16(epoch%restoreProbeCycle)
+}
+
+// getRestoreProbeDistance returns the distance from the probe's byte to SND.UNA.
+func (c *Conn) getRestoreProbeDistance() uint64 {
+	return c.send.acknowledgedCount + uint64(c.lineage.restoreProbeOffset)
+}
+
+func (c *Conn) getRestoreProbeSequence() seqnum.Value {
+	return c.send.unacknowledged - seqnum.Value(c.getRestoreProbeDistance())
+}
+
+// canSendRestoreProbe reports whether a probe is due, and may have acknowledgment.
+func (c *Conn) canSendRestoreProbe(acknowledgment seqnum.Value) bool {
+	// The guest's firewall may reject a byte that is a whole window before SND.NXT.
+	return c.lineage.isRestoreProbeDue && uint64(c.send.getOutstanding())+c.getRestoreProbeDistance() < uint64(c.send.maxWindow) &&
+		c.avoidCookie(c.getRestoreProbeSequence(), acknowledgment) == c.getRestoreProbeSequence()
+}
+
+// emitRestoreProbe takes nil for the probe of a repair, which has the held ACK.
+func (c *Conn) emitRestoreProbe(fields *repairAck, now time.Duration) {
+	c.emitSegment(segment{sequence: c.getRestoreProbeSequence(), flags: header.TCPFlagAck, payloadSize: 1, isProbe: fields == nil, repair: fields}, now)
+	c.lineage.isRestoreProbeDue, c.lineage.isRestoreProbeSent = false, true
 }
 
 // flushRestoreProbe precedes the ACK and the data of a resume, which would give the guest a new timestamp.
 func (c *Conn) flushRestoreProbe(allowance Allowance, now time.Duration) (isHeldBack bool) {
-	// A repair sends the same probe. The guest's firewall may reject a byte that is a whole window before SND.NXT.
-	if !c.lineage.isRestoreProbeDue || c.repair != nil || c.receive.hasFin || uint32(c.send.getOutstanding())+probeDistance >= c.send.maxWindow {
+	// A repair sends the byte in its first probe.
+	if c.repair != nil || c.receive.hasFin || !c.canSendRestoreProbe(c.receive.next) {
 		return false
 	}
 	if allowance.DataSize > 0 {
-		c.emitLineageProbe(now)
-		c.lineage.isRestoreProbeDue = false
+		c.emitRestoreProbe(&repairAck{acknowledgment: c.receive.next, window: c.receive.getWindow()}, now)
 	}
 	return c.lineage.isRestoreProbeDue
 }
@@ -50,11 +81,12 @@ func (c *Conn) InspectResumedSegment(packet []byte, now time.Duration) RestoreEv
 	} else if !c.parseSegment(packet, &in) {
 		return RestoreUndecided
 	}
-	// Any other ACK may have waited in a queue of the guest while later segments overtook it.
 	answersProbe := in.flags == header.TCPFlagAck && len(in.payload) == 0 && in.getDuplicateSize() == 1
+	// Any other ACK, also the answer to an earlier probe, may have waited in a queue of the guest while later segments overtook it.
+	answersRestoreProbe := answersProbe && c.lineage.isRestoreProbeSent && seqnum.Value(binary.BigEndian.Uint32(in.sackBlocks)) == c.getRestoreProbeSequence()
 	hasNewEcho := in.timestampEcho != c.lineage.provenEcho && !isEchoOlder(in.timestampEcho, c.lineage.provenEcho, c.timestamps.read(now))
 	switch {
-	case answersProbe && (c.isOutdated(&in, now) || c.lacksOutput(&in)):
+	case answersRestoreProbe && (c.isOutdated(&in, now) || c.lacksOutput(&in)):
 		return RestoreProven
 	case answersProbe, hasNewEcho, c.receive.next.LessThan(in.getPayloadEnd()), c.send.unacknowledged.LessThan(in.acknowledgment):
 		return RestoreUnprovable

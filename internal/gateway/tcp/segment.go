@@ -145,6 +145,10 @@ func (c *Conn) emitFullSegments(sequence seqnum.Value, count int, now time.Durat
 // copyPayload fills payload with the stream's bytes from sequence on, and adds them to sum.
 func (s *sender) copyPayload(payload []byte, sequence seqnum.Value, sum uint16) uint16 {
 	offset := int(int32(sequence - s.unacknowledged))
+	if offset < -len(s.acknowledgedTail) {
+		clear(payload) // The byte of emitRestoreProbe precedes the stream.
+		return sum
+	}
 	if offset < 0 {
 		if count := copy(payload, s.acknowledgedTail[len(s.acknowledgedTail)+offset:]); count < len(payload) {
 			s.queue.CopyTo(payload[count:], 0)

@@ -22,6 +22,8 @@ type sender struct {
 	unacknowledged, next seqnum.Value
 	// acknowledgedTail holds the stream's bytes before unacknowledged, with 0 for the SYN, the FIN and earlier numbers.
 	acknowledgedTail [1 + requestProbeSize + 2*cookieSequenceRange]byte
+	// acknowledgedCount counts the sequence numbers from the SYN-ACK to unacknowledged. An import restarts it.
+	acknowledgedCount uint64
 	// window is SND.WND, and windowSequence SND.WL1. SND.WL2 always equals unacknowledged.
 	window, maxWindow uint32
 	windowSequence    seqnum.Value
@@ -125,6 +127,7 @@ func (s *sender) handleAck(in *incoming, hasSACK bool, now time.Duration) int {
 	}
 	dataCount := min(int(count), s.queue.Len())
 	s.isFinAcknowledged = int(count) > dataCount
+	s.acknowledgedCount += uint64(count)
 	s.saveAcknowledgedTail(int(count))
 	s.queue.Discard(dataCount)
 	return dataCount

@@ -30,7 +30,7 @@ func TestSnapshotCoversEveryField(t *testing.T) {
 		send.timer send.timerAt send.backoff send.isProbeDue send.probeCount send.isResuming send.newDataLimit
 		receive.isGuestBacklogged receive.isAckDue receive.isSACKDue receive.isRepeatDue receive.isInteractive receive.unackedSegmentCount
 		receive.repeatsLeft receive.repeatShift receive.timerAt receive.nextChallenge receive.fragmentEnd lineage.isRolledBack lineage.isProbeDue lineage.attemptCount lineage.probeAt lineage.resumeTimestamp
-		lineage.isWindowUnshrunk lineage.isRestoreProbeDue`
+		lineage.isWindowUnshrunk lineage.isRestoreProbeDue lineage.isRestoreProbeSent lineage.restoreProbeOffset lineage.hasSeenHandshake send.acknowledgedCount`
 	testenv.RequireListedFields(t, reflect.TypeFor[Conn](), exported, constant, rebuilt)
 }
 

@@ -1,0 +1,19 @@
+# A pause reset healthy sessions of a guest that reorders its output
+
+**Found by** the independent test of the hosts. No release has it.
+
+**Symptom.** With `netem delay 10ms 10ms` in the guest, and `stop` 10 ms after each `cont`, 20 of 20 sessions ended as rolled back. With 150 ms of jitter and 1.2 s between pauses, one did.
+
+**Cause.** [The check for `loadvm`](restore-on-the-same-host-splices-a-stream.md) took any D-SACK block of one byte for the answer to this pause's probe. The answer to a repair's probe or an earlier pause's looks the same. If later segments had overtaken it in the guest, and it was still queued at `stop`, it left with the pause's epoch and old numbers.
+
+**Fix.** The probe's byte is 20 plus the pause's epoch, modulo 4,096, before the start of the stream. Every other segment with payload begins at most 19 bytes before SND.UNA, so none has contained that byte, and no copy of the guest can take it for data. Only a block of exactly that byte, after the probe was sent, proves a restore. A repair sends it in its first probe. A packet without an epoch, which had counted as one with the pause's, ends the check.
+
+| Option | Why not |
+| --- | --- |
+| A byte at a varying distance before SND.UNA | A retransmitted keystroke, or a repair's probe at an earlier SND.UNA, can have used it. |
+| A probe of three or more bytes | A retransmitted segment can have that size too. |
+| No probe during a repair | It was built first. Every pause of over 1.5 s has a repair, so it would miss the `loadvm` of most large guests. |
+
+**Cost.** `loadvm` is no longer noticed in a session whose input, with that distance, has reached the guest's largest window, since its firewall may reject so old a byte. Neither is it on a later gateway, because a snapshot does not have the start of the stream. An answer that waits in the guest for exactly a multiple of 4,096 epochs would still be mistaken.
+
+**Tests.** `tcp.TestLateAnswerToAnotherProbeProvesNoRestore`, `TestRestoreProbePrecedesTheStreamWithinOneWindow`, `TestRepairSendsTheRestoreProbeAfterALongPause`, and the case `answer without an epoch` of `loop.TestOnlyAnAnswerFromAfterASuspensionShowsARestore`.
