@@ -125,3 +125,26 @@ func TestKnownBugFailoverDelaysTheSearchAfterARetirement(t *testing.T) {
 		}
 	})
 }
+
+// The only witness for a failover is the lost successor, whose endpoint has a new process. The proxy prevents a search.
+func TestFailoverWithoutASearchReachesANewProcessAtTheLostEndpoint(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fleet := newFakeFleetWithOptions(t, 2, Options{Failover: true, FreshBrokerConnection: true, Proxy: startFakeProxy(t, relayOnlyTLS)})
+		restarted := fleet.gateways[1]
+		lost := restarted.describe(2)
+		lost.Incarnation += 1000
+		fleet.broker.verdict.Store(signVerdict(t, fleet.control, lost.Incarnation))
+		fleet.leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{Endpoints: []string{restarted.getEndpoint()}, GatewayCount: 1})
+		fleet.leg.sendMessage(frame.TypeFailoverTicket, &ovgatev1.Signed{})
+		fleet.leg.sendMessage(frame.TypeRedirect, lost)
+		for {
+			leg, attach := restarted.acceptAttach()
+			if attach.Failover.GetLostHolder() == lost.Incarnation {
+				restarted.sendAttached(leg, attach, fleet.key)
+				restarted.requireDownload(leg)
+				return
+			}
+			leg.Close()
+		}
+	})
+}

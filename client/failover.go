@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -48,6 +49,9 @@ type failoverAttempt struct {
 	// successorIndex selects the gateway of the next connection. connectionCount is the number of those that have been started.
 	successorIndex, connectionCount int
 	hasSentAttach                   bool
+	// holderDialAt is 0, or the time from which the lost holder's endpoint may be dialed, once.
+	holderDialAt    time.Duration
+	hasDialedHolder bool
 	// lastError is the last gateway's explanation. hasFailed is set once no further connection follows.
 	lastError error
 	hasFailed bool
@@ -113,6 +117,20 @@ func (watch *watch) selectSuccessor(conn *Conn, isDenied bool) *holder {
 	return nil
 }
 
+// selectHolderEndpoint returns the witness that listWitnessGateways omits, or nil. A client behind a proxy that passes only TLS
+// cannot search, and a new process may listen there. The search has searchInterval to answer first. It requires the mutex of conn.
+func (watch *watch) selectHolderEndpoint(conn *Conn, now time.Duration) *holder {
+	attempt, endpoint := conn.failover.attempt, conn.holder.Load().endpoint
+	if attempt.hasDialedHolder || conn.monitor.passesDatagrams.Load() || !slices.Contains(conn.listWitnessEndpoints(), endpoint) {
+		return nil
+	}
+	if attempt.holderDialAt = cmp.Or(attempt.holderDialAt, now+searchInterval); now < attempt.holderDialAt {
+		return nil
+	}
+	attempt.hasDialedHolder = true
+	return &holder{endpoint: endpoint, isFailover: true, lostHolder: watch.incarnation}
+}
+
 // continueFailover reports whether a session whose holder is lost waits for a failover, and starts the connection that is due. It requires the monitor's mutex.
 func (watch *watch) continueFailover(c *connection, silence *silence, now time.Duration) (isWaiting bool) {
 	conn := c.session
@@ -142,7 +160,9 @@ func (watch *watch) continueFailover(c *connection, silence *silence, now time.D
 	mayConnect := !attempt.hasFailed && !silence.search.isFound
 	var successor *holder
 	if mayConnect && conn.reattachment.cancel == nil && now >= conn.reattachment.retryAt {
-		successor = watch.selectSuccessor(conn, isDenied)
+		if successor = watch.selectSuccessor(conn, isDenied); successor == nil {
+			successor = watch.selectHolderEndpoint(conn, now)
+		}
 	}
 	if successor != nil {
 		attempt.successorIndex, attempt.connectionCount = attempt.successorIndex+1, attempt.connectionCount+1

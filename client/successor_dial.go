@@ -52,6 +52,12 @@ func (conn *Conn) listSuccessorEndpoints(gateway *holder) []string {
 // listWitnessGateways returns the endpoints that a failover may try without a search. After a Redirect frame,
 // the witnesses are the previous holder's, and may include the lost one. It requires the mutex.
 func (conn *Conn) listWitnessGateways() []string {
-	endpoints, holderEndpoint := strings.Fields(conn.gatewayWitnesses.Value()), conn.holder.Load().endpoint
-	return slices.DeleteFunc(endpoints[:min(len(endpoints), conn.witnessGatewayCount)], func(endpoint string) bool { return endpoint == holderEndpoint })
+	holderEndpoint := conn.holder.Load().endpoint
+	return slices.DeleteFunc(conn.listWitnessEndpoints(), func(endpoint string) bool { return endpoint == holderEndpoint })
+}
+
+// listWitnessEndpoints is listWitnessGateways with the holder's endpoint, if that is a witness. It requires the mutex.
+func (conn *Conn) listWitnessEndpoints() []string {
+	endpoints := strings.Fields(conn.gatewayWitnesses.Value())
+	return endpoints[:min(len(endpoints), conn.witnessGatewayCount)]
 }

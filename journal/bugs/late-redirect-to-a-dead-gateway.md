@@ -18,6 +18,8 @@ The cancellation is narrow on purpose. It spares an attempt to any other incarna
 | Frozen, 10 s | 9.0 to 12.7 s, none lost | 0.6 to 1.4 s, none lost |
 | Machine lost, 28 s | 3.8 to 6.8 s, 4 lost | 0.6 to 1.0 s, none lost |
 
+**A regression.** The next independent test of the clients found that a client behind a proxy that passes only TLS, which cannot search, no longer reached a new process at the lost holder's endpoint. It lost all 24 sessions. If that endpoint is a witness's, a failover now dials it once, after the other witnesses and 2 s of an unanswered search. A client whose datagrams pass leaves it to the search. After a reload and after a transfer, all 12 sessions then continued within 4.2 s of the client's return. `client.TestFailoverWithoutASearchReachesANewProcessAtTheLostEndpoint` shows it.
+
 **Tests.** `client.TestFailoverFollowsARedirectToADeadGatewayAtOnce` took 12.5 and 22.6 s of virtual time before the fix, against its limit of 1 s. `TestVerdictCancelsNoAttemptToAnotherGateway` fails if the verdict cancels every attempt.
 
 **A second bug that this ends.** Behind a proxy that passes only TLS, the client tries a handshake with its silent gateway, and a failover waited for that attempt too. Its expected failure was written at the same time as this fix, and failed in every run once both were merged. It is now `TestProxyThatPassesOnlyTLSDelaysNoFailover`: with a frozen gateway, the failover begins after 3.6 s of virtual time, and after 7.1 s without the cancellation. Its case of a cut-off gateway passes either way. Neither was run with real gateways.
