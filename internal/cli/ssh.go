@@ -104,6 +104,7 @@ func (app *application) buildSSHArguments(destination string, extra []string) ([
 	if separator > 0 {
 		arguments = append(arguments, "-l", destination[:separator])
 	}
+	app.execsSSH = true
 	config, err := app.loadConfig()
 	if err != nil {
 		return nil, err

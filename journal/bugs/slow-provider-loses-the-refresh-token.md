@@ -12,4 +12,9 @@
 
 **Left.** A command that exits before the answer still loses it. To prevent that, each command would have to wait for a hung provider, or leave a process behind.
 
+**Two follow-ups**, found by the independent test of the clients:
+
+- A command with an expired login waited for the lock for twice its `--connect-timeout`, and could fail before the holder's request had ended. It now waits for at least 30 s plus that timeout. To release the lock earlier would send the refresh token twice. `sso.TestRenewalWaitsForAnUnansweredRequestOfAnotherCommand` shows it.
+- `ovgate ssh` started an early renewal and then replaced its process with `ssh`, which ended the request. It now leaves that renewal to its `ProxyCommand`. It still renews an expired login itself, so a refusal keeps its message and exit status. `cli.TestSSHRenewsOnlyAnExpiredLogin` shows it.
+
 **Test.** `sso.TestRefreshTokenOfALateAnswerIsSaved`.

@@ -149,6 +149,28 @@ func TestRefreshTokenOfALateAnswerIsSaved(t *testing.T) {
 	})
 }
 
+func TestRenewalWaitsForAnUnansweredRequestOfAnotherCommand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 5 * time.Second
+		unansweredCtx := answerFunc(func(request *http.Request) (int, string) {
+			select {
+			case <-time.After(requestTimeout):
+			case <-request.Context().Done():
+			}
+			return http.StatusGatewayTimeout, "{}"
+		}).newContext(t)
+		file := saveDueLogin(t, `"expires_at":"1999-01-01T00:00:00Z"`)
+		if err := file.Renew(unansweredCtx, "secret", timeout, acceptExchange); err == nil {
+			t.Error("the unanswered renewal returned nil, expected an error")
+		}
+		ctx := answerFunc(func(*http.Request) (int, string) { return http.StatusOK, grantBody }).newContext(t)
+		if err := file.Renew(ctx, "secret", timeout, acceptExchange); err != nil {
+			t.Errorf("the next renewal returned %v, expected nil", err)
+		}
+		time.Sleep(requestTimeout) // The first request must end before the test does.
+	})
+}
+
 func TestDeviceFlowUsesPKCEOnlyIfRequired(t *testing.T) {
 	for _, isRequired := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {

@@ -92,6 +92,12 @@ func (file File) Load(token string) (*Login, error) {
 	return login, nil
 }
 
+// HasValidLogin reports whether the file has an unexpired login of token.
+func (file File) HasValidLogin(token string) bool {
+	login, err := file.Load(token)
+	return err == nil && login != nil && login.isValid()
+}
+
 func (file File) save(login *Login) error {
 	content, err := json.Marshal(login)
 	if err != nil {
@@ -135,7 +141,8 @@ func (file File) Renew(ctx context.Context, token string, timeout time.Duration,
 		}
 		timeout = min(timeout, earlyTimeout)
 	} else {
-		lockCtx, cancel := context.WithTimeout(ctx, 2*timeout)
+		// The holder's request may outlast its timeout.
+		lockCtx, cancel := context.WithTimeout(ctx, max(timeout, requestTimeout)+timeout)
 		defer cancel()
 		if _, err := lock.TryLockContext(lockCtx, lockRetryDelay); err != nil {
 			return fmt.Errorf("wait for another command's renewal, which has locked %s: %w", lock.Path(), err)
