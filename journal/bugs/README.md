@@ -220,6 +220,7 @@
 | [late-confirmations.md](late-confirmations.md) | Hosts that answered over 1 s late prevented a verdict |
 | [late-first-reply-has-no-copy.md](late-first-reply-has-no-copy.md) | A lost first reply waited 3 s if it followed a cookie's handshake by two minutes |
 | [late-packet-ends-failover.md](late-packet-ends-failover.md) | One late packet ended a session's failover for good |
+| [late-probe-answer-resets-a-session.md](late-probe-answer-resets-a-session.md) | A pause reset healthy sessions of a guest that reorders its output |
 | [late-read-reported-as-pacing-delay.md](late-read-reported-as-pacing-delay.md) | A gateway that waited for a CPU reported a pacing delay that the guest did not have |
 | [late-redirect-to-a-dead-gateway.md](late-redirect-to-a-dead-gateway.md) | A late Redirect to a dead gateway delays the failover by 4 to 13 s, and can lose the session |
 | [late-registration-delays-verdict.md](late-registration-delays-verdict.md) | A late registration delayed a verdict |
