@@ -260,6 +260,7 @@
 | [move-without-grants.md](move-without-grants.md) | A move was unprovable after a restart of every node |
 | [moved-brokers-strand-a-session.md](moved-brokers-strand-a-session.md) | Once the brokers have moved, an open session cannot follow its transfer or fail over |
 | [moved-passthrough-sessions-uncounted.md](moved-passthrough-sessions-uncounted.md) | After an upgrade in place, moved `passthrough` sessions counted for no backend |
+| [moved-session-cannot-verify-a-broker.md](moved-session-cannot-verify-a-broker.md) | A moved session hangs after a replacement of the CA beside nodes of 0.2.0 |
 | [moved-session-recovered-again.md](moved-session-recovered-again.md) | A session that had moved was recovered a second time, also after its deletion |
 | [moved-session-waits-for-a-broker.md](moved-session-waits-for-a-broker.md) | A client that has slept for over 70 s cannot continue its moved session while the control plane is down |
 | [moving-session-counts-twice.md](moving-session-counts-twice.md) | A moving session counts twice toward `--max-sessions` |
