@@ -21,3 +21,5 @@ With `stop` 2.5 s before `loadvm`, the restore was noticed in 2 of 2 runs before
 **Cost.** `loadvm` is no longer noticed in a session whose input, with that distance, has reached the guest's largest window, since its firewall may reject so old a byte. Neither is it on a later gateway, because a snapshot does not have the start of the stream. An answer that waits in the guest for exactly a multiple of 4,096 epochs would still be mistaken.
 
 **Tests.** `tcp.TestLateAnswerToAnotherProbeProvesNoRestore`, `TestRestoreProbePrecedesTheStreamWithinOneWindow`, `TestRepairSendsTheRestoreProbeAfterALongPause`, and the case `answer without an epoch` of `loop.TestOnlyAnAnswerFromAfterASuspensionShowsARestore`.
+
+**The independent test of this fix** reset none of about 1,700 sessions, with dropping and rejecting firewalls, SYN cookies, BBR, small buffers and reordering in the guest. It had no guest kernel before 6.1, whose connection tracking may find the probe invalid if later input overtakes it.

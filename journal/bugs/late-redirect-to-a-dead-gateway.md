@@ -23,3 +23,5 @@ The cancellation is narrow on purpose. It spares an attempt to any other incarna
 **Tests.** `client.TestFailoverFollowsARedirectToADeadGatewayAtOnce` took 12.5 and 22.6 s of virtual time before the fix, against its limit of 1 s. `TestVerdictCancelsNoAttemptToAnotherGateway` fails if the verdict cancels every attempt.
 
 **A second bug that this ends.** Behind a proxy that passes only TLS, the client tries a handshake with its silent gateway, and a failover waited for that attempt too. Its expected failure was written at the same time as this fix, and failed in every run once both were merged. It is now `TestProxyThatPassesOnlyTLSDelaysNoFailover`: with a frozen gateway, the failover begins after 3.6 s of virtual time, and after 7.1 s without the cancellation. Its case of a cut-off gateway passes either way. Neither was run with real gateways.
+
+**Open: the dial of the lost endpoint can delay a failover.** The independent test of that dial found that a client without UDP, or behind an ordinary proxy, continues after 6.8 to 7.5 s instead of 4.8 to 5.2 s if its holder is frozen and the only other gateway starts during that dial (2 of 2 runs). A gateway that the search finds waits for the attempt. The dial stays, because without it sessions are lost behind a proxy that passes only TLS.

@@ -18,3 +18,5 @@
 - `ovgate ssh` started an early renewal and then replaced its process with `ssh`, which ended the request. It now leaves that renewal to its `ProxyCommand`. It still renews an expired login itself, so a refusal keeps its message and exit status. `cli.TestSSHRenewsOnlyAnExpiredLogin` shows it.
 
 **Test.** `sso.TestRefreshTokenOfALateAnswerIsSaved`.
+
+**Open: the renewal now counts against ssh's `ConnectTimeout`.** The independent test of that last change found that `ovgate ssh` with a timeout of 3 s and a provider that answers after 4 s exits with 255, and loses the rotated token when ssh ends the ProxyCommand (2 of 2 runs). A prompt provider or a timeout of 10 s passes. The change stays, since it trades a loss with every provider that takes over 5 s for one that also needs a short timeout. Letting `connect` dial while a valid login is renewed would end both. That was not tried.
